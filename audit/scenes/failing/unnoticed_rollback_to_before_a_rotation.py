@@ -12,7 +12,8 @@ from audit.scenes.rig import CONTROL, Rig, main, need, until
 def scene():
     with Rig(members=1, relays=1) as rig:
         (member,), (relay,) = rig.members, rig.relays
-        relay.argv[relay.argv.index(rig.feed)] = shutil.copy(rig.feed, rig.dir / "old-feed.toml")
+        for node in rig.followers:
+            node.argv[node.argv.index(rig.feed)] = shutil.copy(rig.feed, rig.dir / "old-feed.toml")
         watch = rig.up().watch("SELECT count FROM trades WINDOW 10m")
         take_image(rig, member, *rig.witnesses)
         if not CONTROL:

@@ -16,6 +16,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
 
 use crate::cluster::{Cluster, eventually, fresh_addresses, witnessed_by};
 use crate::machine::Machine;
+use crate::witnesses::explain;
 
 /// A relay that always follows the feed, behind a front at its listed address that can withhold. Calls for a
 /// witness's register pass untouched.
@@ -79,6 +80,12 @@ impl Cluster {
         cluster.wait_until_all_serve();
         cluster.fronted.iter().for_each(Fronted::wait_until_ready);
         cluster
+    }
+}
+
+impl Drop for Fronted {
+    fn drop(&mut self) {
+        self.follower.iter().for_each(|follower| explain(&self.listed, follower));
     }
 }
 

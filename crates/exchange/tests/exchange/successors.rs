@@ -177,11 +177,14 @@ fn lose_all_but_the_disk_of_the_new_member(cluster: &mut Cluster, [a, b]: [NodeI
     cluster.judge.lock().may_branch = true;
 }
 
-/// The witness has followed the feed until `NEW` joined, which alone holds five later trades and is down.
+/// The witness has followed the feed until `NEW` joined, which alone holds five later trades and is down. The operator's
+/// folder is as old as the backup.
 fn lose_all_but_the_new_member() -> (Scene, [NodeId; 3]) {
     let mut scene = Scene::start(&[]);
+    let put_folder_back = copy_operators_folder(&scene.cluster);
     let first @ [a, b, _] = replace_a_follower(&mut scene.cluster);
     scene.wait_for_lineup(NEW);
+    put_folder_back();
     scene.cut_relay_off();
     scene.cluster.sign_unacknowledged("after", 5);
     lose_all_but_the_disk_of_the_new_member(&mut scene.cluster, [a, b]);
@@ -548,13 +551,15 @@ fn it_does_not_need_those_members_if_only_the_operator_knows_of_their_successors
 fn members_that_wait_for_the_time_go_on_surveying() {
     const HOUR_NS: i64 = 3_600_000_000_000;
     let mut scene = Scene::start(&[]);
+    let put_folder_back = copy_operators_folder(&scene.cluster);
     let first @ [a, b, old] = replace_a_follower(&mut scene.cluster);
     scene.lose(&[a, b]);
     scene.cluster.kill(&[NEW]);
     for (id, offset_ns) in [(b, HOUR_NS), (old, -HOUR_NS)] {
         scene.cluster.machines[&id].clock_offset_ns.store(offset_ns, Ordering::Relaxed);
     }
-    // It would name the new member, which they would then wait for first.
+    // They would name the new member, which the members would then wait for first.
+    put_folder_back();
     scene.relay.is_silent.store(true, Ordering::SeqCst);
     scene.restore(&first);
     scene.cluster.wait_for_reason(a, "clocks that agree");

@@ -194,8 +194,16 @@ impl Cluster {
     }
 }
 
+/// Says where a relay stands, if the test is failing.
+pub fn explain(address: &str, follower: &Follower) {
+    if std::thread::panicking() {
+        eprintln!("{address}: {:?}, with {} files missing", follower.ready(), follower.missing_files());
+    }
+}
+
 impl Drop for Witness {
     fn drop(&mut self) {
+        self.follower.iter().for_each(|follower| explain(&self.address, follower));
         self.stop();
     }
 }

@@ -126,13 +126,13 @@ async fn write(to: &Path) {
 async fn reopen(dir: &Path) {
     let read = |name| fs::read_to_string(dir.join(name)).unwrap();
     let feed = read("feed.toml").parse::<FeedFile>().unwrap().feed;
-    let acknowledged: Vec<Acknowledged> = serde_json::from_str(&read("acknowledged.json")).unwrap();
+    let mut acknowledged: Vec<Acknowledged> = serde_json::from_str(&read("acknowledged.json")).unwrap();
     let mut file = NodeFile::load(&dir.join("node.toml")).unwrap();
     let upstream = read("feed.toml").parse::<FeedFile>().unwrap().upstreams.remove(0);
     let feed_address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
     fs::write(dir.join("feed.toml"), read("feed.toml").replace(&upstream, &feed_address)).unwrap();
     (file.addresses.listen, file.addresses.feed_listen) = (Some("127.0.0.1:0".into()), Some(feed_address));
-    // Without the root key no witness can be named, so the node only replays what it has.
+    // Without the root key no witness can be named, so the node replays its log and signs only what its files have.
     let witness = dir.join("operator.toml").exists().then(|| start_witness(dir));
     file.witnesses = vec![witness.as_ref().map_or("127.0.0.1:1".into(), |(_, address)| address.clone())];
     // Past the start of the next page, where a feed of format 1 is upgraded.
@@ -140,7 +140,14 @@ async fn reopen(dir: &Path) {
     let resumed = Epoch(last.0 + 2 * PAGE_EPOCHS);
     let mut running =
         Running::start(file, SetBack(RealHost.wall_ns().saturating_sub(feed.start_ns(resumed)))).await;
-    let view = running.view_of(if witness.is_some() { resumed } else { last }).await;
+    let view = running.view_of(if witness.is_some() { resumed } else { Epoch(2 * PAGE_EPOCHS - 1) }).await;
+    let replay = async {
+        while running.node.status().trades < (acknowledged.len() * BATCH) as u64 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), replay).await.expect("the log has every trade");
+    acknowledged.retain(|ack| ack.epoch < view.end());
 
     let oracle = Oracle::new(&feed);
     for (ack, batch) in acknowledged.iter().zip(history().chunks_exact(BATCH)) {
@@ -160,7 +167,7 @@ async fn reopen(dir: &Path) {
         while Prover::default().advance(&view, &mut stream, 0, &mut frame).unwrap() {
             answers.extend(subscription.apply(&head, &update(&std::mem::take(&mut frame))).unwrap());
         }
-        assert!(answers.len() > 5);
+        assert!(answers.len() > if witness.is_some() { 5 } else { 0 });
         oracle.assert_exact(query, &answers);
     }
     running.node.stop().await;

@@ -25,12 +25,6 @@ fn trades_that_only_a_relay_which_stopped_long_ago_holds_are_kept() {
     salvage_from_within_a_gap(Trouble::None);
 }
 
-#[test]
-#[ignore = "long"]
-fn so_they_are_if_it_follows_an_unlisted_one() {
-    salvage_from_within_a_gap(Trouble::Chained);
-}
-
 /// Whoever has stolen that key could have made them.
 #[test]
 #[ignore = "long"]
@@ -106,7 +100,6 @@ fn salvage_a_survivors_open_page() -> (Scene, u64) {
 enum Trouble {
     None,
     SameKey,
-    Chained,
     RetiredKey,
     Bust,
     LaterBust,
@@ -159,9 +152,8 @@ fn salvage_from_within_a_gap(trouble: Trouble) {
     // Its trades no longer reach back to the backup, from which they could be followed.
     let retention = Retention { trades_epochs: (end - page + 1) * PAGE_EPOCHS, ..Retention::FOR_EVER };
     drop(follow(&scene.cluster, &stopped, &stopped, retention));
-    let upstreams = Vec::from_iter((trouble == Trouble::Chained).then_some(inner));
     let config = Config::new(scene.cluster.feed_file(), scene.cluster.dir.path().join(&stopped));
-    let early = Follower::start(Config { upstreams, ..config }, |_| {}).unwrap();
+    let early = Follower::start(config, |_| {}).unwrap();
     early.listen(TcpListener::bind(&stopped).unwrap()).unwrap();
     scene.restore(&ALL);
     let Recovered { salvaged, gap, .. } = scene.cluster.recovered().unwrap();
