@@ -12,7 +12,7 @@ from pathlib import Path
 from audit.check.history import History
 from audit.check.judge import judge
 from audit.faults import sandbox
-from audit.faults.cluster import CERTIFICATE, WITNESSES, taken_over, up
+from audit.faults.cluster import CERTIFICATE, taken_over, up
 from audit.faults.schedule import Schedule
 from audit.folder import MILLISECOND
 from audit.processes import AuditError, Children
@@ -45,7 +45,6 @@ def _parser() -> argparse.ArgumentParser:
     )
     add("--dir", type=Path, help="the record; without it, a temporary one, kept only on failure")
     add("--program", type=Path, default=BUILT, help="the tickproof command")
-    add("--old", type=Path, help="run: an old release that starts the feed, and is then upgraded")
     add("--seed", type=int, default=random.randrange(10**6), help="picks trades, queries, faults")
     add("--seconds", type=_positive, default=60, help="how long to load it")
     add("--rate", type=_positive, default=20_000, help="background trades a second")
@@ -64,7 +63,6 @@ def _parser() -> argparse.ArgumentParser:
 def _plan(args: argparse.Namespace, folder: Path, cluster: Path, liars: list[str]) -> Plan:
     return Plan(
         args.program,
-        args.old,
         cluster,
         folder,
         args.seed,
@@ -96,16 +94,9 @@ def _record(args: argparse.Namespace, folder: Path) -> None:
             Recorder(_plan(args, folder, args.cluster, args.liar), children).run()
             return
         home = folder / "cluster"
-        flags = [
-            "--exchange",
-            str(args.exchange),
-            *["--witnesses", str(WITNESSES)] * (not args.old),
-        ]
-        with up(args.old or args.program, home, flags, children) as liars:
+        with up(args.program, home, args.exchange, children) as liars:
             plan = _plan(args, folder, home, liars)
             recorder = Recorder(plan, children)
-            if args.old:
-                recorder.run_old_release()
         with taken_over(plan, children) as nodes:
             schedule = Schedule(plan, nodes, recorder)
             recorder.run(schedule.lanes(), schedule.then, schedule.last)
@@ -136,9 +127,7 @@ def main() -> int:
         parser.error(f"{args.command} needs --dir")
     if args.command == "record" and args.cluster is None:
         parser.error("record needs --cluster")
-    if args.command != "run" and args.old:
-        parser.error("only run takes --old")
-    args.program, args.old = args.program.resolve(), args.old and args.old.resolve()
+    args.program = args.program.resolve()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     try:
         return _audit(args)

@@ -53,8 +53,8 @@ class Place(StrEnum):
 @dataclass(frozen=True)
 class Settings:
     seed: int
-    parts_s: list[int]
-    """How long the generator ran, each time that it did."""
+    seconds: int
+    """How long the generator ran."""
     rate: int
     genesis_ns: int
     epoch_ns: int
@@ -72,7 +72,7 @@ class Settings:
 
     def whole_spans(self) -> list[range]:
         """The generator's rows that are read whatever their symbol: all, or spans spread evenly."""
-        total = self.rate * sum(self.parts_s)
+        total = self.rate * self.seconds
         if total <= WHOLE_ROWS:
             return [range(total)]
         length = int(self.rate * WHOLE_SPAN_S)

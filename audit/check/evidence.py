@@ -1,7 +1,6 @@
 """What lasts beyond a subscription: recordings, withdrawn credentials and stored history."""
 
 import json
-import re
 from itertools import zip_longest
 
 from audit import wire
@@ -52,12 +51,6 @@ def check_shut_out(history: History, verdict: Verdict) -> None:
         epoch = wire.varint(bytes.fromhex(event["head"]))[0]
         if epoch > replaced.get(event["node"], epoch):
             verdict.broken(Promise.SHUT_OUT, f"{event['node']} went on to sign epoch {epoch}")
-
-
-def check_old_client(history: History, verdict: Verdict) -> None:
-    for event in history.events["old client"]:
-        if '"result"' in event["said"] or not re.search("upgrade|version", event["said"]):
-            verdict.broken(Promise.OLD_CLIENT, f"it said: {event['said']}")
 
 
 def check_stored(history: History, verdict: Verdict) -> None:

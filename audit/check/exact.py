@@ -140,9 +140,6 @@ def _listings(
                 continue
         elif held and "repeated" in result:
             repeated = max(0, series.span(window(query, result["epoch"] - query.step))[1] - start)
-            # Such a cursor does not say whether a result came before. Only the output may.
-            if result.get("at_old_cursor") and not result["repeated"]:
-                repeated = 0
             # A first result that a pipe repeats follows no other.
             if result["repeated"] != repeated and result["epoch"] != first_epoch:
                 yield f"{result['repeated']} are said to be repeated, and {repeated} are"

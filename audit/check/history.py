@@ -82,8 +82,6 @@ class History:
         for line in (folder / "growth.jsonl").read_text().splitlines():
             name, size, absent_at, present_at = json.loads(line)
             self._growth[name].append((size, absent_at, present_at))
-        upgrades = [event["at"] for event in self.events["upgrade"] if event["from_first"]]
-        self._first_release_until: int = max(upgrades, default=0)
         publishers = dict.fromkeys(event["name"] for event in self.events["published"])
         self.publications = [self._publication(name) for name in publishers]
         self.subscriber_names: list[str] = [event["name"] for event in self.events["subscriber"]]
@@ -96,8 +94,6 @@ class History:
 
         start, stops = events("subscriber")[0], events("stop")
         runs = [self._run(stop, following) for stop, following in zip_longest(stops, stops[1:])]
-        if runs and runs[0].stop["at"] <= self._first_release_until:
-            _mark_upgrade([run for run in runs if run.stop["at"] > self._first_release_until])
         return Subscriber(
             name,
             [Query.from_json(fields) for fields in start["queries"]],
@@ -115,8 +111,8 @@ class History:
         for fields, _, _ in lines:
             if fields.get("query") is not None:  # a run numbers only the queries that it has
                 fields["query"] = stop["asked"][fields["query"]]
-            if fields.get("reset") and stop["at"] > self._first_release_until:
-                fields.setdefault("repeated", 0)  # the first release does not say
+            if fields.get("reset"):
+                fields.setdefault("repeated", 0)
         heard_until = stop["at"]
         if stop["lost_bytes"]:
             heard_until = min(heard_until, self._dates(stop["label"], end + 1)[0])
@@ -153,16 +149,6 @@ class History:
         acks, _, _ = self._lines(f"{name}.acks", f"{name}.acks")
         endings = [event for event in self.events["published"] if event["name"] == name]
         return Publication(name, rows, acks, endings)
-
-
-def _mark_upgrade(later: list[Run]) -> None:
-    """Marks the results that are due at a cursor of the first release."""
-    first_epochs: dict[int, int] = {}
-    for run in later:
-        for fields, _, _ in run.lines:
-            if fields["event"] == "result":
-                first_epoch = first_epochs.setdefault(fields["query"], fields["epoch"])
-                fields["at_old_cursor"] = fields["epoch"] == first_epoch
 
 
 def _parsed(line: bytes) -> Json | None:

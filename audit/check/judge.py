@@ -32,7 +32,6 @@ OCCASIONS = {
     Promise.RECORDED: ["verify"],
     Promise.RECEIPT: ["receipt"],
     Promise.ON_TIME: ["owed"],
-    Promise.OLD_CLIENT: ["old client"],
     Promise.MENDED: ["stored"],
     Promise.BACKED_UP: ["backup"],
 }
@@ -51,7 +50,6 @@ def judge(history: History) -> Verdict:
     heads.check(history, verdict)
     evidence.check_stored(history, verdict)
     evidence.check_shut_out(history, verdict)
-    evidence.check_old_client(history, verdict)
     backups.check(history, verdict)
     leaving.check(history, verdict)
     punctual.check(history, verdict)

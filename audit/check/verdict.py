@@ -26,7 +26,6 @@ class Promise(Enum):
     RECORDED = "a recording proves what was printed"
     RECEIPT = "a receipt proves its query, interval and result"
     ON_TIME = "results are on time beside a slow or far node, and soon after a cut"
-    OLD_CLIENT = "a client of the old release is told to upgrade"
     MENDED = "damaged history is mended"
     BACKED_UP = "a backup succeeds while most members work"
     PROGRESS = "a healed cluster catches up"

@@ -152,8 +152,6 @@ def taken_over(plan: Plan, children: Children) -> Iterator[list[Node]]:
         _make_disk(folder / BACKUPS, plan.sandboxed, cleanup)
         for number, entry in enumerate(entries):
             entry["argv"][0] = str(plan.program)
-            if plan.upgrades_first_release and entry["role"] == "relay":
-                entry["argv"] += _credentials(plan, entry["name"], entry["address"])
             for feeder in feeders if entry["name"] in FED else ():
                 entry["argv"] += ["--upstream", feeder["address"]]
             address = upstreams[number] if entry["role"] == "exchange" else entry["address"]
@@ -200,10 +198,11 @@ def _certify(certificate: Path) -> list[str]:
 
 
 @contextmanager
-def up(program: Path, folder: Path, flags: list[str], children: Children) -> Iterator[list[str]]:
+def up(program: Path, folder: Path, members: int, children: Children) -> Iterator[list[str]]:
     """Makes a cluster, which runs meanwhile. Yields its liar's address."""
     log = folder.with_name("up.log")
-    argv = [str(program), "up", "--dir", str(folder), *flags]
+    argv = [str(program), "up", "--dir", str(folder), "--exchange", str(members)]
+    argv += ["--witnesses", str(WITNESSES)]
     argv += ["--relays", str(RELAYS), "--lie", f"{LIAR}=any", "--retention-s", str(RETENTION_S)]
     argv += ["--", *HISTORY_FLAGS, *_certify(folder.with_name(CERTIFICATE))]
     process = children.start(argv, log)

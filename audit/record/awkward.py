@@ -29,7 +29,7 @@ REFS = ["", "", 'a "quoted", ref', "銅\u202e", "r" * 64]
 
 
 def write_trades(
-    path: Path, rng: random.Random, rate: int, seconds: int, unique_refs: bool, has_kinds: bool
+    path: Path, rng: random.Random, rate: int, seconds: int, unique_refs: bool
 ) -> None:
     with path.open("w", newline="", encoding="utf-8") as file:
         rows = csv.writer(file, lineterminator="\n")
@@ -40,7 +40,7 @@ def write_trades(
             odd = rng.random() < 0.3 and not unique_refs
             ref = rng.choice(REFS) if odd else f"{path.stem}-{row + 1}"
             side = rng.choice(["buy", "sell", ""])
-            kind = rng.choice(KINDS) if has_kinds and rng.random() < 0.3 else ""
+            kind = rng.choice(KINDS) if rng.random() < 0.3 else ""
             rows.writerow([symbol, show(rng.choice(PRICES[symbol])), show(qty), side, ref, kind])
 
 

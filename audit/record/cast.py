@@ -14,18 +14,16 @@ CAPTIVE, RESIDENT, RESTARTER = "captive", "resident", "restarter"
 
 
 def founders(desk: Desk, plan: Plan, prices: dict[str, list[int]]) -> list[Watcher]:
-    """Those that an old release can run too. Their cursors take them through an upgrade."""
+    """Those that keep their places by cursors, and ask without the newer clauses."""
     rng, kept = plan.rng("founders"), Place.NEW_FILE
-    census = questions.CENSUS_QUERIES
-    if desk.has_kinds:
-        census = [replace(query, kinds=awkward.KINDS) for query in census]
+    census = [replace(query, kinds=awkward.KINDS) for query in questions.CENSUS_QUERIES]
     watchers = [
         Watcher(desk, CENSUS, census, first_epoch=0, place=kept),
         Watcher(desk, "copper", [questions.COPPER], place=kept),
         Watcher(desk, "market-0", questions.MARKET_QUERIES, place=kept),
     ]
     for number in range(plan.subscribers // 3):
-        queries = questions.draw_some(rng, prices, brief=False, for_old_release=True)
+        queries = questions.draw_some(rng, prices, brief=False, plain=True)
         watchers.append(Watcher(desk, f"{RESIDENT}-c{number}", queries, place=kept))
     return watchers + [
         Watcher(desk, f"{RESTARTER}-{place.name.lower()}", questions.RESTART_QUERIES, place=place)

@@ -75,5 +75,3 @@ class Desk:
     growth: Growth
     grouped: bool
     """Whether subscribers run under their clients' group ids, by which faults find them."""
-    has_kinds: bool
-    """Whether trades have kinds, which a feed that an old release starts does not take."""

@@ -46,8 +46,8 @@ def _lines_matching(text: bytes, pattern: str) -> Iterator[tuple[int, bytes]]:
         yield int(number) - 1, row
 
 
-def _generated(program: str, settings: Settings, seconds: int) -> Iterator[bytes]:
-    argv = [program, *market_arguments(settings.seed, settings.rate, seconds)]
+def _generated(program: str, settings: Settings) -> Iterator[bytes]:
+    argv = [program, *market_arguments(settings.seed, settings.rate, settings.seconds)]
     with subprocess.Popen(argv, stdout=subprocess.PIPE) as process:
         assert process.stdout
         process.stdout.readline()  # the header
@@ -57,13 +57,9 @@ def _generated(program: str, settings: Settings, seconds: int) -> Iterator[bytes
         raise subprocess.CalledProcessError(process.returncode, argv)
 
 
-def main(folder: str, *programs: str) -> None:
-    """`programs` are those that published each part of the market."""
+def main(folder: str, program: str) -> None:
     settings = Settings.load(Path(folder))
-    parts = zip(programs, settings.parts_s, strict=True)
-    chunks = (
-        chunk for program, seconds in parts for chunk in _generated(program, settings, seconds)
-    )
+    chunks = _generated(program, settings)
     sys.stdout.buffer.writelines(excerpt(chunks, settings))
 
 

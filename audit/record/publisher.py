@@ -33,9 +33,7 @@ class Publisher:
         self._errors = desk.folder / f"{name}.err"
         self._source = desk.folder / f"{name}.csv"
         # The checker finds a row that has no acknowledgement by its ref.
-        awkward.write_trades(
-            self._source, rng, rate, seconds, client.library or in_disaster, desk.has_kinds
-        )
+        awkward.write_trades(self._source, rng, rate, seconds, client.library or in_disaster)
         desk.growth.follow(self._acks, self._acks.name)
         desk.log.add("publisher", name=name)
         self._start("--rate", str(rate))
@@ -43,7 +41,7 @@ class Publisher:
     def _start(self, *flags: str) -> None:
         argv = [*self._client.argv, "publish", "--to", str(self._desk.publisher), *flags]
         argv += [] if self._client.library else ["--decimal", "point", "--stream", self.name]
-        argv += ["--columns", "kind=kind"] * (self._desk.has_kinds and not self._client.library)
+        argv += ["--columns", "kind=kind"] * (not self._client.library)
         argv += ["--acks", str(self._acks), str(self._source)]
         self._process = self._desk.children.start(argv, self._errors)
 

@@ -65,7 +65,7 @@ NEWER_QUERIES = [
     Query(COLUMNS, 100, 10, kinds=awkward.KINDS, grouped=True, by_kind=True),
     Query((*LASTS, *COLUMNS), 50, 10, aligned=True, since=True, grouped=True),
 ]
-"""Queries of the whole market that no old release takes."""
+"""Queries of the whole market with the newer clauses."""
 
 AMENDED_QUERIES = [
     replace(query, amended=True)
@@ -135,10 +135,10 @@ def sample_prices(program: Path, seed: int, rate: int) -> dict[str, list[int]]:
 
 
 def draw_some(
-    rng: random.Random, tracked: dict[str, list[int]], brief: bool, for_old_release: bool = False
+    rng: random.Random, tracked: dict[str, list[int]], brief: bool, plain: bool = False
 ) -> list[Query]:
     drawn = [draw(rng, tracked, brief) for _ in range(rng.randint(1, 4))]
-    if for_old_release:
+    if plain:
         return drawn
     # The first shows how far its subscriber has come.
     first, *others = (with_newer_clauses(rng, query) for query in drawn)

@@ -23,7 +23,7 @@ from audit.record import cast, questions
 from audit.record.amender import Amender
 from audit.record.clients import Client, Desk, every_client
 from audit.record.growth import Growth
-from audit.record.plan import OLD_RELEASE_S, Plan
+from audit.record.plan import Plan
 from audit.record.probes import Prober
 from audit.record.publisher import Publisher
 from audit.record.receipts import Receipt
@@ -37,7 +37,6 @@ PROGRESS_TIMEOUT_S = 120
 VERIFY_EVERY = 5
 """One in so many recordings goes through `verify`, whose output is as large as `watch`'s."""
 OPEN_RECEIPTS = 4
-OLD_CLIENT_S = 4
 
 Work = Callable[[], None]
 
@@ -58,7 +57,7 @@ class Recorder:
         self._publishers: list[Publisher] = []
         self.settings = Settings(
             plan.seed,
-            [seconds for _, seconds in plan.parts],
+            plan.seconds,
             plan.rate,
             self._feed["genesis_ns"],
             self._feed["epoch_ns"],
@@ -71,10 +70,7 @@ class Recorder:
         self.prober = Prober(plan.program, plan.cluster / "operator.toml", self.log)
         self.over = threading.Event()
         """Set when the time for faults is up."""
-        self._installed = plan.folder / "tickproof"
-        """The clients' command: a link, which an upgrade changes."""
-        self._installed.symlink_to(plan.old or plan.program)
-        self.clients = every_client(self._installed, plan.python, plan.js, plan.tls_ca)
+        self.clients = every_client(plan.program, plan.python, plan.js, plan.tls_ca)
         self._desk = Desk(
             self.clients,
             feed_file,
@@ -85,28 +81,9 @@ class Recorder:
             self.log,
             Growth(plan.folder),
             plan.sandboxed,
-            has_kinds=not plan.old,
         )
         self.amender = Amender(self._desk, plan, self.wait_for)
         self._observers = [children.thread(lambda: self._desk.growth.run(self._quiet))]
-
-    def run_old_release(self) -> None:
-        """Loads the cluster with the old clients, stops them amid their work, and upgrades them."""
-        plan, rng = self._plan, self._plan.rng("upgrade")
-        self._start_founders()
-        market = self._start_market(OLD_RELEASE_S)
-        guests = [
-            self.visitor(rng, client=self.clients["command"]) for _ in range(VERIFY_EVERY + 1)
-        ]
-        self._await_market(market)
-        for guest in guests:
-            guest.stop()
-        clients: list[Watcher | Publisher] = [*self._watchers, *self._publishers]
-        for client in clients:
-            client.stop(rng.choice([signal.SIGKILL, signal.SIGTERM]))
-        self._installed.unlink()
-        self._installed.symlink_to(plan.program)
-        self.log.add("upgrade", from_first=plan.upgrades_first_release)
 
     def run(
         self, faults: Sequence[Work] = (), then: Work | None = None, last: Work | None = None
@@ -123,9 +100,8 @@ class Recorder:
             raise processes.AuditError(f"the cluster is not ready: {self.prober.latest}")
         self.amender.admit()
         self._start_clients()
-        market = self._start_market(plan.seconds)
-        argv = [sys.executable, "-m", "audit.record.excerpt", str(plan.folder)]
-        argv += [str(program) for program, _ in plan.parts]
+        market = self._start_market()
+        argv = [sys.executable, "-m", "audit.record.excerpt", str(plan.folder), str(plan.program)]
         excerpt = children.start(argv, plan.folder / "excerpt.err", plan.folder / EXCERPT)
         self.log.add("begin")
         print(f"recording for {plan.seconds} s in {plan.folder}", flush=True)
@@ -142,8 +118,6 @@ class Recorder:
         self.wait_until_whole("every node to recover")
         self.finish_publishers()
         self._await_market(market)
-        if plan.old:  # no old release can verify a feed that has amendments
-            self._try_old_client(plan.old)
         if then:
             then()
         self._dismiss_subscribers()
@@ -200,8 +174,7 @@ class Recorder:
         self, rng: random.Random, first_relay: str | None = None, client: Client | None = None
     ) -> Watcher:
         """Starts a short-lived subscriber, which the caller stops."""
-        is_old = self._installed.readlink() == self._plan.old
-        queries = questions.draw_some(rng, self._prices, brief=True, for_old_release=is_old)
+        queries = questions.draw_some(rng, self._prices, brief=True)
         relays = sorted(self._shuffled_relays(rng), key=lambda relay: relay != first_relay)
         if relays[0] in self._plan.liars:
             queries.append(questions.BAIT)
@@ -263,35 +236,18 @@ class Recorder:
     def _named(self, prefix: str) -> list[Watcher]:
         return [watcher for watcher in self._watchers if watcher.name.startswith(prefix)]
 
-    def _start_founders(self) -> None:
-        self._watchers = cast.founders(self._desk, self._plan, self._prices)
-        for name, rate in PUBLISHER_RATES.items():
-            self.publisher(name, rate, sum(self.settings.parts_s))
-
     def _start_clients(self) -> None:
         plan = self._plan
-        if plan.old:
-            if plan.upgrades_first_release:
-                self._try_old_client(plan.old)
-            for watcher in self._watchers:
-                watcher.start()
-            for publisher in self._publishers:
-                publisher.resume()
-        else:
-            self._start_founders()
+        self._watchers = cast.founders(self._desk, plan, self._prices)
+        for name, rate in PUBLISHER_RATES.items():
+            self.publisher(name, rate, plan.seconds)
         self._watchers += cast.others(self._desk, plan, self._prices, self._feed["relays"])
         if plan.python:
             self.publisher("python", LIBRARY_RATE, plan.seconds, "python")
 
-    def _try_old_client(self, old: Path) -> None:
-        argv = Client("old", [str(old)]).command("watch", self._first_feed, [])
-        argv = ["timeout", str(OLD_CLIENT_S), *argv, questions.BAIT.text(self.settings.epoch_ns)]
-        done = subprocess.run(argv, capture_output=True, text=True, check=False)
-        self.log.add("old client", said=done.stdout + done.stderr)
-
-    def _start_market(self, seconds: int) -> processes.Process:
+    def _start_market(self) -> processes.Process:
         plan = self._plan
-        argv = [str(self._installed), *market_arguments(plan.seed, plan.rate, seconds)]
+        argv = [str(plan.program), *market_arguments(plan.seed, plan.rate, plan.seconds)]
         return self._children.start(
             [*argv, "--to", self._desk.publisher], plan.folder / "market.err"
         )

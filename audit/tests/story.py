@@ -20,7 +20,7 @@ from audit.folder import CENSUS, EXCERPT, MILLISECOND, SECOND, Json, Place, Sett
 from audit.query import Query
 from audit.record.excerpt import excerpt
 
-SETTINGS = Settings(1, [1], 3, 0, 100 * MILLISECOND, ["liar"], ["COPPER"], 0)
+SETTINGS = Settings(1, 1, 3, 0, 100 * MILLISECOND, ["liar"], ["COPPER"], 0)
 MARKET = b"COPPER,9100,2,buy,\nZINC,3,4,sell,\nCOPPER,9101,1,sell,\n"
 OURS = "symbol,price,qty,side,ref\nA,-1.5,1,,ours-1\nA,0.000000002,1,buy,\n"
 QUERIES = {
@@ -134,7 +134,6 @@ def _events() -> list[Json]:
             "admitted_at": 300 * MILLISECOND,
         },
         {"kind": "publisher", "name": "ours", "at": 100 * MILLISECOND},
-        {"kind": "old client", "said": "it speaks another version"},
         {
             "kind": "published",
             "name": "ours",

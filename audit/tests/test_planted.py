@@ -318,10 +318,6 @@ PLANTS: dict[str, tuple[Promise, Plant]] = {
     ),
     "late after a cut": (Promise.ON_TIME, lambda s: delay(s, 3, 1990)),
     "nothing after a cut": (Promise.ON_TIME, lambda s: s.event("owed").update(last=6)),
-    "an old client left guessing": (
-        Promise.OLD_CLIENT,
-        lambda s: s.event("old client").update(said=""),
-    ),
     "a client that met no lie": (Promise.TESTED, lambda s: s.clients.update(census="python")),
     "blamed long after the damage": (Promise.HONEST, blamed_after_damage(2100)),
     "blamed for one datagram": (Promise.HONEST, blamed_after_damage(500, once=True)),
@@ -350,7 +346,7 @@ class Planted(unittest.TestCase):
         self.assertEqual(verdict.counts["results checked in full"], 17)
 
     def test_a_promise_that_was_not_put_to_the_test_has_not_passed(self) -> None:
-        self.assertIn("21 passed, 0 failed", judged(lambda _: None).report())
+        self.assertIn("20 passed, 0 failed", judged(lambda _: None).report())
         self.assertIn(
             "20 passed, 0 failed", judged(lambda s: s.events.remove(s.event("barred"))).report()
         )
