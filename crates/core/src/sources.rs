@@ -90,7 +90,11 @@ impl Standing {
         };
         out.put_varint(epoch.0.wrapping_sub(self.since.0) << 2 | form);
         if form > 1 {
-            out.put_varint(self.lapsed);
+            out.put_varint(if self.lapsed == 0 {
+                0
+            } else {
+                self.since.0.wrapping_sub(self.lapsed).wrapping_add(1)
+            });
         }
     }
 
@@ -99,12 +103,16 @@ impl Standing {
         const WRONG: Malformed = Malformed("a standing of the sources is out of order");
         let code = reader.varint()?;
         let since = Epoch(epoch.0.checked_sub(code >> 2).ok_or(WRONG)?);
-        let mut lapsed_below = |limit: u64| Some(reader.varint()?).filter(|edge| *edge < limit).ok_or(WRONG);
+        let mut lapsed_from = |least: u64| match reader.varint()? {
+            0 => Ok(0),
+            ago => (least..=since.0).contains(&ago).then(|| since.0 + 1 - ago).ok_or(WRONG),
+        };
         let (pace, lapsed) = match code & 3 {
             0 => (Pace::Behind, 0),
             1 => (Pace::KeptUp, since.0),
-            2 => (Pace::KeptUp, lapsed_below(since.0)?),
-            _ => (Pace::Unwatched, lapsed_below(since.0 + 1)?),
+            2 if since.0 == 0 => return Err(WRONG),
+            2 => (Pace::KeptUp, lapsed_from(2)?),
+            _ => (Pace::Unwatched, lapsed_from(1)?),
         };
         Ok(Self { pace, since, lapsed })
     }

@@ -20,8 +20,8 @@ use crate::features::Feature;
 use crate::file_set::FileSet;
 use crate::holding::{Holding, own_holding};
 use crate::inventory::Inventory;
-use crate::ledger::Change;
 use crate::ledger::Witnesses;
+use crate::ledger::{Change, ProgressChange, ProgressStatus};
 use crate::member::{Member, Members, NodeId};
 use crate::peer::if_sent;
 use crate::recovery::branch::{self, RECOVERING};
@@ -114,6 +114,7 @@ pub(crate) enum Order {
     /// Answered by the status. A node that does not know the feature hangs up.
     Knows(Feature),
     Enable(Feature),
+    Progress(ProgressChange),
     /// Lets a publisher bust and correct trades.
     AllowAmending {
         id: u64,
@@ -209,6 +210,8 @@ pub struct NodeStatus {
     pub lagging_witnesses: Vec<String>,
     /// Whether those are so many that it could acknowledge nothing.
     pub is_stalled: bool,
+    /// As of the open epoch's start, if the feed signs its publishers' progress.
+    pub progress: Option<ProgressStatus>,
 }
 
 impl NodeStatus {
@@ -275,6 +278,7 @@ impl NodeStatus {
             witnesses,
             lagging_witnesses,
             is_stalled,
+            progress: ledger.sources.status(shared.feed.start_ns(ledger.open.epoch)),
             retired: Some((0..ledger.unused_node_id()).filter(|id| ledger.is_retired(*id)).collect()),
             records_streams: ledger.streams.is_recorded(),
             amenders: ledger.has_amendments.then(|| ledger.streams.amenders()),
@@ -289,6 +293,8 @@ pub(crate) async fn obey(shared: &Shared, order: Order) -> Result<Answer> {
         Order::Enable(Feature::Kinds) => commit(shared, Command::EnableKinds).await?,
         Order::Enable(Feature::Amendments) => commit(shared, Command::EnableAmendments).await?,
         Order::Enable(Feature::Streams) => commit(shared, Command::Streams(Change::Record)).await?,
+        Order::Enable(Feature::Progress) => commit(shared, Command::Progress(ProgressChange::Enable)).await?,
+        Order::Progress(change) => commit(shared, Command::Progress(change)).await?,
         Order::AllowAmending { id } => commit(shared, Command::AllowAmending { id }).await?,
         Order::AddPublisher { name, id } => {
             add_publisher(shared, is_spent(recovery, &name), name, id).await?

@@ -10,7 +10,7 @@ use tickproof_publisher::Note;
 use tickproof_publisher::protocol::{Open, Rows};
 
 use crate::ledger::Witnesses;
-use crate::ledger::{Change, MAX_RECORD_BYTES};
+use crate::ledger::{Change, MAX_RECORD_BYTES, ProgressChange};
 use crate::member::NodeId;
 use crate::register::Seats;
 use crate::vault::WrappedKey;
@@ -69,6 +69,8 @@ pub(crate) enum Command {
     Streams(Change),
     /// Says whose registers count, and begins the log's running hash if it has none.
     Seats(Seats),
+    /// Changes what is asked of publishers' progress, from the open epoch on.
+    Progress(ProgressChange),
 }
 
 /// A publisher's batch with its exchange time.

@@ -69,7 +69,7 @@ pub use files::{NodeFile, NodeFiles};
 pub use host::{Host, RealHost};
 pub use init::{ARCHIVE_FILE, DEFAULT_KEY_LIFE, init, init_with_history};
 pub use inventory::Inventory;
-pub use ledger::Witnesses;
+pub use ledger::{ProgressStatus, Witnesses};
 pub use member::{Member, NodeId};
 pub use node::{Node, Options};
 pub use operator::Operator;

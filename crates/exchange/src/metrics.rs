@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use tickproof_core::Epoch;
-use tickproof_ops::{Endpoint, Registry, counter, gauge};
+use tickproof_ops::{Endpoint, Registry, counter, gauge, gauges};
 
 use crate::admin::NodeStatus;
 use crate::consensus::ELECTION_BITS;
@@ -45,6 +45,11 @@ pub(crate) fn serve(shared: &Arc<Shared>, address: &str) -> Result<Endpoint> {
     });
     show("exchange_log_bytes", "Memory that the replicated log takes", |_, status| status.log_bytes as f64);
     show("exchange_missing_files", "History files still to fetch", |_, status| status.missing_files as f64);
+    show(
+        "exchange_allowed_lag_seconds",
+        "How far a publisher may lag; NaN unless progress is signed",
+        |_, status| status.progress.as_ref().map_or(f64::NAN, |it| f64::from(it.allowed_lag_ms) / 1e3),
+    );
     show("exchange_key_serial", "The signing key's serial", |_, status| status.key_serial.into());
     show(
         "exchange_key_end_seconds",
@@ -62,6 +67,13 @@ pub(crate) fn serve(shared: &Arc<Shared>, address: &str) -> Result<Endpoint> {
                 .map_or(f64::NAN, |now_ns| own_ns.wrapping_sub(now_ns).cast_signed() as f64 / 1e9)
         },
     );
+
+    let node = shared.clone();
+    let help = "How far each publisher lags that must report its progress; +Inf if it never has";
+    gauges(&mut registry, "exchange_publisher_lag_seconds", help, "publisher", move || {
+        let lags_ms = NodeStatus::of(&node).progress.into_iter().flat_map(|it| it.lags_ms);
+        lags_ms.map(|(name, lag_ms)| (name, lag_ms.map_or(f64::INFINITY, |it| it as f64 / 1e3))).collect()
+    });
 
     let shared = shared.clone();
     let ready = move || NodeStatus::of(&shared).waiting.map_or(Ok(()), Err);

@@ -16,7 +16,7 @@ use tokio::sync::watch;
 use crate::agreement::{Agreement, Recorded};
 use crate::command::{Command, Outcome, Stamped};
 use crate::kinds;
-use crate::ledger::{Ledger, OpenEpoch, RecordsKey};
+use crate::ledger::{Ledger, OpenEpoch, RecordsKey, Said};
 use crate::listings::{LastTraded, Listings};
 use crate::member::NodeId;
 use crate::sealer::{Anew, ClosedEpoch, Origin, Sealer, SignedPlace};
@@ -82,6 +82,7 @@ pub(crate) struct Replica {
     nonce_roots: Vec<Nonce>,
     /// See [`Command::Resume`]. No snapshot holds this either.
     resumed: Epoch,
+    said: Said,
     image: Option<PendingImage>,
 }
 
@@ -110,6 +111,7 @@ impl Replica {
             trades,
             nonce_roots: Vec::new(),
             resumed: Epoch(0),
+            said: Said::default(),
             image: None,
         }
     }
@@ -163,12 +165,19 @@ impl Replica {
                 self.ledger.lock().has_kinds |= checked.is_ok();
                 checked.into()
             }
-            Command::EnableAmendments if self.format == Format::One => Outcome::Refused(
-                "the feed has the format of release 0.1.0 until its open page ends; repeat this then".into(),
-            ),
+            Command::EnableAmendments | Command::Progress(_) if self.format == Format::One => {
+                Outcome::Refused(
+                    "the feed has the format of release 0.1.0 until its open page ends; repeat this then"
+                        .into(),
+                )
+            }
             Command::EnableAmendments => {
                 self.ledger.lock().has_amendments = true;
                 Outcome::Done
+            }
+            Command::Progress(change) => {
+                let Ledger { sources, streams, .. } = &mut *self.ledger.lock();
+                sources.change(change, &streams.publishers()).into()
             }
             Command::AllowAmending { id } => self.ledger.lock().allow_amending(id).into(),
             Command::Amend { publisher, version, records } => self.amend(publisher, version, &records)?,
@@ -274,6 +283,10 @@ impl Replica {
                 resumed,
                 trades,
                 streams: self.records_key.encrypt(&changed),
+                sources: self
+                    .said
+                    .close(&self.ledger.lock().sources, &self.feed, epoch)
+                    .filter(|_| format == Format::Two),
                 amendments,
                 nonce_roots,
                 signer,
@@ -329,6 +342,7 @@ impl Replica {
         if ledger.has_amendments {
             ledger.pending.give_up();
         }
+        ledger.sources.take_back(&self.feed, view.sources())?;
         ledger.open = OpenEpoch::new(view.end());
         ledger.recorded = Recorded { end: view.end(), head: view.head(), taken_back_at: index };
         ledger.trades = latest.details.trade_count;
@@ -440,6 +454,7 @@ impl Replica {
     fn resume_at(&mut self, view: &View) {
         self.format = view.latest().map_or(Format::One, |latest| latest.head.head.format);
         self.signed_kinds = view.has_kinds();
+        self.said = Said::after(view.sources());
         *self.listings.symbols.write() =
             view.symbols().map(|name| (name.into(), LastTraded::new(view.end()))).collect();
         self.trades = Batch::new(Seq(view.latest().map_or(0, |latest| latest.details.trade_count) + 1));

@@ -7,7 +7,7 @@ use std::thread;
 use anyhow::{Context, Result, anyhow, ensure};
 use parking_lot::Mutex;
 use rayon::ThreadPoolBuilder;
-use tickproof_core::{Amendment, Digest, Epoch, Feed, Format, Keyring, Nonce, Signer};
+use tickproof_core::{Amendment, Digest, Epoch, Feed, Format, Keyring, Nonce, Signer, Word};
 use tickproof_forest::{
     Batch, Body, Checkpoint, Forest, Kind, Location, PAGE_EPOCHS, Retention, SignedEpoch, View,
 };
@@ -50,6 +50,8 @@ pub(crate) struct ClosedEpoch {
     pub(crate) trades: Batch,
     /// The encrypted records of the streams that it has changed.
     pub(crate) streams: Vec<u8>,
+    /// See [`Body::with_word`].
+    pub(crate) sources: Option<(Word, Vec<u8>)>,
     /// Only a page's last epoch has any.
     pub(crate) amendments: Vec<Amendment>,
     pub(crate) nonce_roots: Vec<Nonce>,
@@ -298,6 +300,7 @@ impl<'a> Worker<'a> {
             resumed,
             mut trades,
             streams,
+            sources,
             amendments,
             nonce_roots,
             signer,
@@ -305,7 +308,11 @@ impl<'a> Worker<'a> {
         } = closed;
         let closed_ns = RealHost.wall_ns();
         self.around.host.before_building(epoch, &mut trades);
-        let body = trades.index(&self.around.feed, epoch).with_streams(&streams).amending(&amendments);
+        let body = trades.index(&self.around.feed, epoch).with_streams(&streams);
+        let body = sources
+            .iter()
+            .fold(body, |body, (word, settings)| body.with_word(word, settings))
+            .amending(&amendments);
         let contents = Contents { format, body, nonce_roots, signer };
         let mut unsigned = Unsigned { contents, plain: None, checkpoint, closed_ns };
         unsigned.begin_stint(resumed, epoch, &mut self.resumed);

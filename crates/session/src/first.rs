@@ -61,7 +61,7 @@ impl First {
     }
 
     /// Where only a time will do.
-    pub(crate) fn time_ns(self) -> Result<u64, FirstError> {
+    pub fn time_ns(self) -> Result<u64, FirstError> {
         match self {
             Self::Time(time_ns) if MISREAD_NS.contains(&time_ns) => {
                 check_unit(time_ns).and(Err(FirstError::Misread(timestamp(time_ns))))

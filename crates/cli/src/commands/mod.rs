@@ -16,6 +16,7 @@ mod liar;
 mod members;
 mod position;
 mod probe;
+mod progress;
 mod publish;
 mod publishers;
 mod query;
@@ -78,6 +79,7 @@ commands! {
     Amendments => amendments,
     Streams => streams,
     Publishers => publishers,
+    Progress => progress,
     Members => members,
     Backup => backup,
     Restore => restore,

@@ -15,8 +15,10 @@ use super::layout::{Columns, Layout};
 use super::numbers::Mark;
 use super::records::Lines;
 
-/// The parts of a trade, and then what says whether the row is one, of which kind, and where it leaves the source.
-pub const PARTS: [&str; 8] = ["symbol", "price", "qty", "side", "ref", RowRules::ACTION, "kind", "position"];
+/// The parts of a trade, and then what says whether the row is one, of which kind, where it leaves the source, and
+/// up to which time the source is complete.
+pub const PARTS: [&str; 9] =
+    ["symbol", "price", "qty", "side", "ref", RowRules::ACTION, "kind", "position", "progress"];
 
 /// Places among [`PARTS`].
 pub const SYMBOL: usize = 0;
@@ -26,12 +28,13 @@ pub const REF: usize = 4;
 pub const ACTION: usize = 5;
 pub const KIND: usize = 6;
 pub const POSITION: usize = 7;
+pub const PROGRESS: usize = 8;
 
 #[derive(Clone, Debug, Default, clap::Args)]
 #[command(next_help_heading = "Reading the file")]
 pub struct Format {
     /// The header's names for symbol, price, qty, side, ref and action, where they differ. `side=` ignores a column.
-    /// A column of kinds or of positions is read only if it is named here, as in kind=COND or position=offset
+    /// A column of kinds, positions or progress is read only if it is named here, as in kind=COND, position=offset or progress=time
     #[arg(long, value_name = "symbol=A,price=B,...", default_value = "", hide_default_value = true)]
     pub(super) columns: ColumnNames,
     /// The first line is a trade. --columns then takes positions, from 1 [default: symbol=1,price=2,qty=3]
@@ -179,7 +182,7 @@ impl Layout for Format {
     fn is_whole(&self, header: &Header, last: usize, word: &str, is_quoted: bool) -> bool {
         let holds = |part: usize| header.columns[part] == Some(last);
         // In text, what looks like the closing quote may be the first of two that stand for one.
-        let is_text = holds(SYMBOL) || holds(REF) || holds(KIND) || holds(POSITION);
+        let is_text = holds(SYMBOL) || holds(REF) || holds(KIND) || holds(POSITION) || holds(PROGRESS);
         let may_go_on = NUMBERS.into_iter().any(holds)
             || holds(SIDE) && !self.sides.is_whole(word)
             || header.actions.contains(&last) && !word.eq_ignore_ascii_case("new")

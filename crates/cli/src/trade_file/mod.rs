@@ -22,8 +22,9 @@ use std::io::Read;
 use anyhow::{Result, bail};
 use tickproof_core::{Submission, TradeKind};
 use tickproof_publisher::{LastPosition, RowError, RowRules, Sums, quoted};
+use tickproof_session::First;
 
-use self::format::{ACTION, KIND, PARTS, POSITION, REF, SIDE, SYMBOL};
+use self::format::{ACTION, KIND, PARTS, POSITION, PROGRESS, REF, SIDE, SYMBOL};
 pub use self::format::{Compression, Format};
 use self::header::Header;
 use self::table::Table;
@@ -43,6 +44,8 @@ pub struct Row<'a> {
 pub struct Line<'a> {
     pub row: Option<Row<'a>>,
     pub position: Option<&'a str>,
+    /// The source has no later line with a trade from before this time.
+    pub through_ns: Option<u64>,
 }
 
 /// Yields a file's trades in order, each as soon as its line has arrived.
@@ -135,9 +138,9 @@ impl Reader {
         let Some(line) = self.table.next_record(&self.format)? else { return Ok(None) };
         let columns = self.table.header.columns;
         let mut fields = self.table.record.fields().enumerate();
-        if fields.all(|(at, field)| Some(at) == columns[POSITION] || is_blank(field)) {
+        if fields.all(|(at, field)| columns[POSITION..=PROGRESS].contains(&Some(at)) || is_blank(field)) {
             let position = read_position(&self.table, line, false, &mut self.last_position)?;
-            return Ok(Some(Line { row: None, position }));
+            return Ok(Some(Line { row: None, position, through_ns: read_progress(&self.table, line)? }));
         }
         drop(fields);
         for at in &self.table.header.actions {
@@ -170,7 +173,11 @@ impl Reader {
         self.rules.check_sums(&mut self.sums, &trade).map_err(|error| bad_row(line, &error))?;
         self.first_line.get_or_insert(line);
         let position = read_position(&self.table, line, true, &mut self.last_position)?;
-        Ok(Some(Line { row: Some(Row { trade, kind }), position }))
+        Ok(Some(Line {
+            row: Some(Row { trade, kind }),
+            position,
+            through_ns: read_progress(&self.table, line)?,
+        }))
     }
 }
 
@@ -187,6 +194,15 @@ fn read_position<'a>(
     }
     last.pass(has_trade, position.map(str::as_bytes)).map_err(|cause| bad_line(line, cause))?;
     Ok(position)
+}
+
+/// That of the table's present line.
+fn read_progress(table: &Table, line: u64) -> Result<Option<u64>> {
+    let Some(text) = Some(unpadded(table.text(line, PROGRESS)?)).filter(|text| !text.is_empty()) else {
+        return Ok(None);
+    };
+    let time_ns = text.parse().and_then(First::time_ns);
+    time_ns.map(Some).map_err(|error| bad_line(line, format!("progress {}: {error}", quoted(text))))
 }
 
 /// A field without the spaces around it, and without quotes that a leading space hid from the parser.

@@ -27,6 +27,7 @@ mod operator;
 mod outputs;
 mod peers;
 mod probe;
+mod progress;
 mod publish;
 mod query;
 mod relay;

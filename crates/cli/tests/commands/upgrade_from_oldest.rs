@@ -199,3 +199,24 @@ fn a_program_that_is_upgraded_out_of_turn_is_told_the_order() {
         .run(old, &["publish", "--to", "publisher.toml", "--stream", "a", "trades.csv"])
         .refuses("add --resume");
 }
+
+#[test]
+#[ignore = "upgrade"]
+fn its_subscribers_are_told_to_upgrade_once_the_feed_signs_progress() {
+    let Some(old) = &oldest() else { return };
+    let network = Network::start(PROGRAM);
+    let watch = |flags: &[&str]| {
+        network.run(old, &[&["watch", "--feed", "feed.toml", "--json", QUERIES[0]], flags].concat())
+    };
+    let mut running = [watch(&[]), watch(&["--no-datagrams"])];
+    running.iter_mut().for_each(|it| it.wait_for_event("a result", |event| event["event"] == "result"));
+    network.run(PROGRAM, &["progress", "enable", "--operator", "operator.toml"]).succeeds();
+    let is_told = |event: &Value| {
+        event["reason"].as_str().is_some_and(|it| it.contains("upgrade this client to release 0.6.0"))
+    };
+    running.iter_mut().for_each(|it| it.wait_for_event("the refusal", is_told));
+    for mut watch in running.into_iter().chain([watch(&[]), watch(&["--no-datagrams"])]) {
+        watch.wait_for_event("the refusal", is_told);
+        assert!(watch.events().iter().all(|event| event["event"] != "rejected"));
+    }
+}

@@ -7,6 +7,7 @@ mod records;
 mod repeats;
 mod restores;
 mod revoked;
+mod sources;
 mod streams;
 mod twins;
 mod witnesses;
@@ -26,6 +27,8 @@ pub(crate) use self::pending::Pending;
 pub(crate) use self::records::{MAX_RECORD_BYTES, RecordsKey};
 pub(crate) use self::repeats::{Opening, Starting};
 pub(crate) use self::restores::Finding;
+pub use self::sources::ProgressStatus;
+pub(crate) use self::sources::{ProgressChange, Said, Sources};
 pub(crate) use self::streams::{Change, MAX_LIVE_STREAMS, Streams};
 pub use self::witnesses::Witnesses;
 use crate::agreement::Recorded;
@@ -127,6 +130,8 @@ pub(crate) struct Ledger {
     #[serde(skip)]
     pub(crate) has_amendments: bool,
     #[serde(skip)]
+    pub(crate) sources: Sources,
+    #[serde(skip)]
     pub(crate) pending: Pending<Amendment, MAX_EDGE_AMENDMENTS>,
     #[serde(skip)]
     pub(crate) witnesses: Witnesses,
@@ -165,6 +170,7 @@ impl Ledger {
             &self.witnesses,
             self.streams.later_fields(),
             (&self.seats, self.first_timeline, self.running_hash),
+            &self.sources,
         ))
     }
 
@@ -198,7 +204,11 @@ impl Ledger {
             _ => added = ledger.streams.read_later_fields(added)?,
         }
         if !added.is_empty() {
-            (ledger.seats, ledger.first_timeline, ledger.running_hash) = postcard::from_bytes(added)?;
+            ((ledger.seats, ledger.first_timeline, ledger.running_hash), added) =
+                postcard::take_from_bytes(added)?;
+        }
+        if !added.is_empty() {
+            ledger.sources = postcard::from_bytes(added)?;
         }
         Ok(ledger)
     }
@@ -223,6 +233,10 @@ impl Ledger {
             return None;
         }
         let time_ns = (*time_ns).max(self.last_time_ns).clamp(feed.start_ns(epoch), feed.end_ns(epoch) - 1);
+        if let Some(through_ns) = note.through_ns {
+            let publisher = self.streams.publisher_name(self.streams.by_writer[writer].publisher);
+            self.sources.report(publisher, through_ns, time_ns);
+        }
         self.streams.take(
             *writer,
             rows,

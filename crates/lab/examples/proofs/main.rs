@@ -5,6 +5,7 @@
 //! answers'. `-- idle SYMBOLS EPOCHS` times epochs without trades. `-- serve WORKLOAD [SUBSCRIBERS] [SECONDS]` times a
 //! relay's live threads. `-- stages RATE SYMBOLS EPOCHS [LISTED]` times each stage of an epoch's way to a relay.
 //! `-- texts RATE SYMBOLS PERCENT QUERY…` times each query on a market with that percentage of odd lots.
+//! With `SIGN_PROGRESS=1` in the environment, the feed signs its publishers' progress.
 
 mod idle;
 mod mix;

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use rayon::prelude::*;
 use tempfile::TempDir;
-use tickproof_core::{Digest, Epoch, Feed, Keyring, PublicKey, RootKey, Seq, Signer};
+use tickproof_core::{Digest, Epoch, Feed, Keyring, PublicKey, RootKey, Seq, Signer, Word};
 use tickproof_forest::{Batch, Body, Forest, Retention};
 use tickproof_lab::market::Market;
 
@@ -63,7 +63,16 @@ impl Tape {
 fn body(market: &Market, feed: &Feed, epoch: u64) -> (Body, Duration) {
     let (batch, started) = batch(market, feed, epoch);
     let body = batch.index(feed, Epoch(epoch));
+    let body = word(epoch).iter().fold(body, |body, word| body.with_word(word, &[]));
     (if epoch == 0 { body.beginning_stint(Epoch(1)) } else { body }, started.elapsed())
+}
+
+/// With `SIGN_PROGRESS` in the environment, that of sources which are named from the start and keep up.
+fn word(epoch: u64) -> Option<Word> {
+    std::env::var_os("SIGN_PROGRESS")?;
+    let after =
+        |before: Option<Word>, epoch| Some(Word::after(before.as_ref(), Epoch(epoch), Some(40), 1000));
+    (0..epoch.min(2)).chain([epoch]).fold(None, after)
 }
 
 /// An epoch's trades, and when the market had made them.

@@ -151,13 +151,14 @@ fn compare(input: &mut Input, published: &mut Published) -> Result<()> {
 impl Shared {
     fn fill(&self, mut input: Input, rate: Option<NonZeroU64>) -> Result<()> {
         let mut pace = rate.map(Pace::new);
-        while let Some(Line { row, position }) = input.next()? {
+        while let Some(Line { row, position, through_ns }) = input.next()? {
             pace.iter_mut().filter(|_| row.is_some()).for_each(Pace::wait);
             let mut state = self.state.lock();
             self.emptied.wait_while(&mut state, |state| state.batch.is_full());
             let is_first = state.batch.is_blank();
             row.iter().for_each(|row| state.batch.push_as(row.kind, &row.trade));
             position.iter().for_each(|position| state.batch.set_position(position));
+            through_ns.into_iter().for_each(|time_ns| state.batch.complete_through(time_ns));
             if is_first || state.batch.is_full() {
                 self.filled.notify_one();
             }

@@ -7,7 +7,7 @@ use anyhow::Result;
 use futures_util::future::{OptionFuture, join_all};
 use serde::Serialize;
 use tickproof_core::Feed;
-use tickproof_exchange::{Inventory, NodeId, NodeStatus, Operator};
+use tickproof_exchange::{Inventory, NodeId, NodeStatus, Operator, ProgressStatus};
 
 #[derive(Default)]
 pub struct Members {
@@ -15,6 +15,7 @@ pub struct Members {
     /// The history that none of them has.
     pub gap: Option<String>,
     pub witnesses: Vec<String>,
+    pub progress: Option<ProgressStatus>,
     /// Those that concern no one member.
     pub warnings: Vec<String>,
 }
@@ -45,6 +46,7 @@ impl Members {
         let (mut warnings, answers) = (Vec::new(), statuses.iter().filter_map(|(_, it)| it.as_ref().ok()));
         let newest = answers.max_by_key(|status| (status.next_epoch, status.leading));
         let witnesses = newest.into_iter().flat_map(|it| it.witnesses.all()).collect();
+        let progress = newest.and_then(|it| it.progress.clone());
         if let Some(newest) = newest {
             let now_ns = u64::try_from(jiff::Timestamp::now().as_nanosecond()).unwrap_or(0);
             warnings.extend(silent_publishers(&newest.last_trades_ns, now_ns, warn_silence));
@@ -82,7 +84,7 @@ impl Members {
                 }
             };
         let rows = statuses.iter().zip(&inventories).map(row).collect();
-        Self { rows, gap: gap.map(|gap| gap.describe_gap(feed)), witnesses, warnings }
+        Self { rows, gap: gap.map(|gap| gap.describe_gap(feed)), witnesses, progress, warnings }
     }
 }
 

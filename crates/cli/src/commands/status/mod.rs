@@ -2,6 +2,7 @@
 
 mod archive;
 mod members;
+pub(super) mod progress;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -12,7 +13,7 @@ use anyhow::{Context, Result, bail};
 use futures_util::{StreamExt, stream};
 use serde::Serialize;
 use tickproof_core::{Delegation, Epoch, FeedFile, Keyring, SignedHead};
-use tickproof_exchange::Operator;
+use tickproof_exchange::{Operator, ProgressStatus};
 use tickproof_feed::wire::endpoint;
 use tickproof_feed::{CallError, Fork, Report};
 
@@ -67,6 +68,9 @@ struct Status {
     /// The operator's relays that acknowledgements wait for.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     witnesses: Vec<String>,
+    /// How the publishers stand that must report their progress.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    progress: Option<ProgressStatus>,
     warnings: Vec<String>,
     /// Whether the feed itself is late, so that no relay is to blame.
     #[serde(skip)]
@@ -122,6 +126,7 @@ pub async fn run(args: Args) -> Result<()> {
         warnings: members.warnings,
         gap: members.gap,
         witnesses: members.witnesses,
+        progress: members.progress,
         nodes: roles.into_iter().zip(addresses).zip(reports).map(node).collect(),
         members: members.rows,
         ..Status::default()
@@ -141,6 +146,8 @@ pub async fn run(args: Args) -> Result<()> {
         }
         None => {}
     }
+    let newest = status.nodes.iter().filter_map(|node| Some(node.head?.head)).max_by_key(|head| head.epoch);
+    status.warnings.extend(progress::warnings(status.progress.as_ref(), newest.as_ref(), &file.feed));
     status.gather_warnings();
     let printed = if args.json { outln!("{}", serde_json::to_string(&status)?) } else { status.print() };
     // The exit code stands even if nobody reads.
@@ -317,6 +324,9 @@ impl Status {
         if !self.witnesses.is_empty() {
             outln!("acknowledgements wait for most of the witnesses {}", self.witnesses.join(", "))?;
         }
+        self.progress
+            .iter()
+            .try_for_each(|progress| outln!("{}", harmless(&progress::describe(progress))))?;
         self.warnings.iter().try_for_each(|warning| outln!("warning: {}", harmless(warning)))
     }
 }
