@@ -12,8 +12,8 @@ use pyo3::exceptions::{PyException, PyValueError};
 use pyo3::prelude::*;
 use pyo3::types::PyTuple;
 use tickproof_publisher::{
-    Ack, Acks, KindCodes, LastPosition, Mismatch, Published, Publisher, PublisherFile, RowNotes, RowRules, Start,
-    TradeBatch, look_up,
+    Ack, Acks, KindCodes, LastPosition, Mismatch, Published, Publisher, PublisherFile, RowNotes, RowRules,
+    Start, TradeBatch, look_up,
 };
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Notify;
@@ -153,7 +153,9 @@ impl Outbox {
         self.wait(py, |_| true)?;
         let state = &mut *self.shared.state.lock();
         if state.given > 0 || state.sought.is_some() {
-            return Err(PyValueError::new_err("skip_published comes before any rows, only once, and not with position"));
+            return Err(PyValueError::new_err(
+                "skip_published comes before any rows, only once, and not with position",
+            ));
         }
         state.given = state.published.replace(Published::default()).map_or(0, |published| published.rows());
         Ok(state.given)
@@ -207,9 +209,7 @@ impl Outbox {
             if published.skips_as(kind, &trade).map_err(mismatch)? {
                 continue;
             }
-            // A push would remove an earlier send's position, which only a later one may replace.
-            let is_closed = |batch: &TradeBatch| batch.is_full() || position.is_none() && batch.note().position.is_some();
-            if state.queue.back().is_none_or(is_closed) {
+            if state.queue.back().is_none_or(TradeBatch::is_full) {
                 state.queue.push_back(TradeBatch::default());
             }
             state.queue.back_mut().expect("one was just added").push_as(kind, &trade);
@@ -236,7 +236,9 @@ impl Outbox {
         self.wait(py, |state| state.acknowledged >= last_row && state.noted_safe >= noted)?;
         let state = &mut *self.shared.state.lock();
         match state.published.as_ref().map(Published::finish) {
-            Some(Err(Mismatch::Short { given, published })) if given > state.sought.unwrap_or(0) && !state.notes.confirm() => {
+            Some(Err(Mismatch::Short { given, published }))
+                if given > state.sought.unwrap_or(0) && !state.notes.confirm() =>
+            {
                 Err(PublishError::new_err(format!(
                     "these {given} rows cannot be confirmed until all {published} published ones have been sent and \
                      compared; flush after those, or call skip_published() first and send only the rest"

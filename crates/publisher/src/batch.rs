@@ -22,6 +22,8 @@ pub struct TradeBatch {
     count: u32,
     trades: Vec<u8>,
     pub(crate) note: Note,
+    /// The trades before its position, and their bytes.
+    before_position: (u32, usize),
 }
 
 impl TradeBatch {
@@ -46,15 +48,15 @@ impl TradeBatch {
         }
         self.trades.put_blob(trade.reference.as_bytes());
         self.count += 1;
-        self.note.position = None;
     }
 
     /// Says where the source stands after the trades so far, in up to [`MAX_POSITION_BYTES`](crate::MAX_POSITION_BYTES) that the
     /// exchange does not read. [`Publisher::position`](crate::Publisher::position) gives the last one that has committed.
     ///
-    /// Call it once all the trades up to there are pushed, because another push removes it. The batch may be empty.
+    /// Call it once all the trades up to there are pushed, which may be none. Only a batch's last position counts.
     pub fn set_position(&mut self, position: impl AsRef<[u8]>) {
         self.note.position = Some(position.as_ref().to_vec().into());
+        self.before_position = (self.count, self.trades.len());
     }
 
     /// Says that this batch and those before it have every trade up to this time of the source's clock, in nanoseconds since
@@ -63,18 +65,17 @@ impl TradeBatch {
         self.note.through_ns = Some(time_ns);
     }
 
-    /// What it says beside its trades.
-    pub fn note(&self) -> &Note {
-        &self.note
+    /// Whether trades follow its position.
+    pub(crate) fn has_tail(&self) -> bool {
+        self.note.position.is_some() && self.before_position.0 < self.count
     }
 
-    /// Adds a later batch's trades and note.
-    pub fn append(&mut self, later: Self) {
-        let position = self.note.position.take().filter(|_| later.is_empty());
-        self.note.position = later.note.position.or(position);
-        self.note.through_ns = later.note.through_ns.or(self.note.through_ns);
-        self.count += later.count;
-        self.trades.extend(later.trades);
+    /// Takes away those trades, and with them what it says of the time.
+    pub(crate) fn take_tail(&mut self) -> Option<Self> {
+        let (count, bytes) = self.has_tail().then_some(self.before_position)?;
+        let note = Note { through_ns: self.note.through_ns.take(), ..Note::default() };
+        let (all, trades) = (std::mem::replace(&mut self.count, count), self.trades.split_off(bytes));
+        Some(Self { count: all - count, trades, note, ..Self::default() })
     }
 
     /// How many trades it holds.

@@ -113,14 +113,19 @@ impl Published {
         if self.finish().is_ok() {
             return Ok(batch);
         }
-        let (mut rest, note) = (TradeBatch::default(), std::mem::take(&mut batch.note));
-        for (kind, trade) in batch.into_rows(0).trades().flatten() {
-            if !self.skips_as(kind, &trade)? {
-                rest.push_as(kind, &trade);
+        let (mut rest, tail) = (TradeBatch::default(), batch.take_tail());
+        for mut part in [batch].into_iter().chain(tail) {
+            let note = std::mem::take(&mut part.note);
+            for (kind, trade) in part.into_rows(0).trades().flatten() {
+                if !self.skips_as(kind, &trade)? {
+                    rest.push_as(kind, &trade);
+                }
             }
+            if let Some(position) = note.position.filter(|_| self.finish().is_ok()) {
+                rest.set_position(position);
+            }
+            rest.note.through_ns = note.through_ns;
         }
-        rest.note = note;
-        rest.note.position.take_if(|_| self.finish().is_err());
         Ok(rest)
     }
 

@@ -128,7 +128,8 @@ impl Publisher {
         position
     }
 
-    /// Queues a batch and returns its first row. A batch that has no trades and says nothing else is ignored.
+    /// Queues a batch and returns its first row. A batch that has no trades and says nothing else is ignored. Trades that
+    /// follow a batch's position go as a second batch.
     ///
     /// Waits while [`WINDOW_BATCHES`] batches have not been taken from [`Acks`], so read those meanwhile.
     /// If cancelled, the batch is not sent.
@@ -136,26 +137,44 @@ impl Publisher {
         if batch.is_blank() {
             return Ok(self.next_row);
         }
-        let slot = self.window.clone().acquire_owned().await.map_err(|_| self.failure())?;
+        let mut slots = self
+            .window
+            .clone()
+            .acquire_many_owned(1 + u32::from(batch.has_tail()))
+            .await
+            .map_err(|_| self.failure())?;
         if batch.bytes() > MAX_BATCH_BYTES {
             return Err(PublishError::Invalid("a batch is too large: send it once `is_full` says so".into()));
         }
-        let position = batch.note.position.as_deref();
-        self.last_position.pass(!batch.is_empty(), position).map_err(PublishError::Invalid)?;
+        let tail = batch.take_tail();
+        let parts = Vec::from_iter([batch].into_iter().chain(tail));
+        for part in &parts {
+            self.last_position
+                .pass(!part.is_empty(), part.note.position.as_deref())
+                .map_err(PublishError::Invalid)?;
+        }
+        let first_row = self.next_row;
+        for part in parts {
+            self.queue(part, slots.split(1).expect("each part has a slot"))?;
+        }
+        Ok(first_row)
+    }
+
+    /// No trade follows the batch's position.
+    fn queue(&mut self, mut batch: TradeBatch, slot: Slot) -> Result<(), PublishError> {
         if let Some(repeated) = &mut self.repeated {
             batch = repeated.rest_of(batch).map_err(|mismatch| {
                 PublishError::Invalid(format!("{mismatch}; send all that follows the stream's position"))
             })?;
         }
-        let first_row = self.next_row;
         if !batch.is_blank() {
             let note = Note { number: self.sent + 1, ..std::mem::take(&mut batch.note) };
-            let rows = batch.into_rows(first_row);
-            let next_row = first_row + u64::from(rows.count);
+            let rows = batch.into_rows(self.next_row);
+            let next_row = self.next_row + u64::from(rows.count);
             self.batches.send(Queued { rows, note, slot }).map_err(|_| self.failure())?;
             (self.next_row, self.sent) = (next_row, self.sent + 1);
         }
-        Ok(first_row)
+        Ok(())
     }
 
     /// Waits until the batches sent so far are acknowledged. That includes those with no trades, of which [`Acks`] tells nothing.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use tickproof_core::Epoch;
@@ -70,10 +70,12 @@ async fn restore(shared: &Shared) -> Result<()> {
         };
         (lost.read(ahead, records_of), missing)
     };
+    let began = Instant::now();
     let (findings, missing) = spawn_blocking(read).await?;
     if !missing.is_empty() && !are_gone(shared, &view, &missing).await {
         return Ok(());
     }
+    tracing::info!(took = ?began.elapsed(), "read the records of streams in the history that was taken back");
     if findings.contains(&Finding::Gap) {
         tracing::warn!(
             "some trades that were taken back have no record of their streams; make publishers of new names"

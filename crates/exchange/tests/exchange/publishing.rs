@@ -7,7 +7,7 @@ use std::time::Duration;
 use tickproof_core::{MAX_EPOCH_SYMBOLS, Price, Qty, Side, Submission};
 use tickproof_forest::PAGE_EPOCHS;
 use tickproof_publisher::link::connect_tcp;
-use tickproof_publisher::protocol::{Mode, Open, Reply};
+use tickproof_publisher::protocol::{Greeting, Mode, Open, Reply};
 use tickproof_publisher::tls::{Caller, Identity};
 use tickproof_publisher::{Publisher, PublisherFile, Start, TradeBatch};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -124,7 +124,7 @@ fn a_dead_process_does_not_start_its_stream_anew_at_the_next_election() {
             let caller = Caller::new(&file.tls, Identity::Publisher(file.id)).unwrap();
             let mut link = caller.call(socket, None).await.unwrap();
             let open = Open { stream: "a".into(), writer: 7, mode: Mode::New, first_unseen_row: 1 };
-            link.outgoing.send(&open).await.unwrap();
+            link.outgoing.send(&Greeting::new(open)).await.unwrap();
             assert!(matches!(link.incoming.receive().await, Ok(Reply::Waiting { .. })));
             link
         })

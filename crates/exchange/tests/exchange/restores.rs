@@ -108,7 +108,7 @@ fn a_restored_exchange_takes_back_what_a_relay_holds() {
         assert!(stream.next(PATIENCE).unwrap().is_err());
         let (file, resume) = (cluster.publisher_file(), Start::Resume { first_unseen_row: u64::MAX });
         let resumed = cluster.runtime.block_on(Publisher::open(&file, "after", resume));
-        assert!(resumed.err().unwrap().to_string().contains("restore"));
+        assert_eq!(resumed.unwrap().0.next_row(), 6);
         assert_eq!(cluster.stream("new").publish(5).first_seq, 11);
 
         let trades = FileId { kind: Kind::Trades, page: lost.epoch / PAGE_EPOCHS };

@@ -1,21 +1,24 @@
 //! A running stream keeps its acknowledgements and its seat, and a resumed one is never published twice.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use tickproof_forest::{FileId, Kind, PAGE_EPOCHS};
+use futures_util::future::join_all;
 use tickproof_publisher::link::{Link, connect_tcp};
-use tickproof_publisher::protocol::{Mode, Open, Reply};
+use tickproof_publisher::protocol::{Greeting, Mode, Open, Reply};
 use tickproof_publisher::tls::{Caller, Identity};
 use tickproof_publisher::{Publisher, PublisherFile, Start, survey};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, Interest};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
 
-use crate::cluster::{Cluster, PATIENCE, eventually, fresh_addresses};
+use crate::cluster::{Cluster, PATIENCE, QUIET, Stream, eventually, fresh_addresses};
 use crate::judge::batch;
 use crate::scene::{ALL, Scene};
 
 const RESUME: Start = Start::Resume { first_unseen_row: 1 };
+const SEEK: Start = Start::Resume { first_unseen_row: u64::MAX };
 
 /// Opens a stream on a connection that then stays silent, as one whose publisher has vanished does.
 fn open_bare(cluster: &Cluster, stream: u64, writer: u64, mode: Mode) -> Result<Link, String> {
@@ -24,7 +27,7 @@ fn open_bare(cluster: &Cluster, stream: u64, writer: u64, mode: Mode) -> Result<
     let open = Open { stream: stream.to_string(), writer, mode, first_unseen_row: 1 };
     let attempt = async || {
         let mut link = caller.call(connect_tcp(&file.nodes[0]).await.ok()?, None).await.ok()?;
-        link.outgoing.send(&open).await.ok()?;
+        link.outgoing.send(&Greeting::new(open.clone())).await.ok()?;
         loop {
             match link.incoming.receive().await.ok()? {
                 Reply::Repeat => link.outgoing.send(&open).await.ok()?,
@@ -98,7 +101,7 @@ fn a_running_stream_gets_back_in_while_new_ones_wait_and_are_told_why() {
 
 #[test]
 #[ignore = "long"]
-fn a_readmitted_publisher_cannot_resume_its_earlier_streams_at_row_1() {
+fn a_readmitted_publisher_resumes_its_earlier_streams() {
     let mut cluster = Cluster::start(1);
     let admit = |cluster: &Cluster, file: &str| {
         let path = cluster.dir.path().join(file);
@@ -112,9 +115,10 @@ fn a_readmitted_publisher_cannot_resume_its_earlier_streams_at_row_1() {
     cluster.restart(0);
     let file = admit(&cluster, "new.toml");
     let refusal = cluster.runtime.block_on(Publisher::open(&file, "monday", RESUME)).err().unwrap();
-    assert!(refusal.to_string().contains("after the first 5"), "{refusal}");
+    assert!(refusal.to_string().contains("rows to 5 are published"), "{refusal}");
+    assert_eq!(cluster.open(&file, "monday", SEEK).publish(2).first_row, 6);
     assert_eq!(cluster.open(&file, "tuesday", RESUME).publish(1).first_row, 1);
-    cluster.finish(6);
+    cluster.finish(8);
 }
 
 #[test]
@@ -223,45 +227,96 @@ fn a_publisher_whose_rows_never_get_through_gives_up() {
 
 #[test]
 #[ignore = "long"]
-fn after_a_restore_no_stream_starts_before_the_trades_that_were_taken_back_are_searched() {
-    let mut scene = Scene::start(&[]);
-    let page = scene.cluster.stream("lost").publish(3).epoch / PAGE_EPOCHS;
-    scene.lose(&ALL);
-    scene.restore(&ALL);
-    let cluster = &mut scene.cluster;
-    cluster.recovered().unwrap();
-    let path = cluster.dir.path().join("new.toml");
-    cluster.runtime.block_on(cluster.operator().add_publisher("new", &path)).unwrap();
-    let file = PublisherFile::load(&path).unwrap();
-    cluster.open(&file, "first", Start::NewTrades).publish(1);
-    cluster.wait_for_compaction();
-    cluster.kill(&ALL);
-    ALL.into_iter().for_each(|id| cluster.restart(id));
-    cluster.wait_until_all_serve();
-
-    // Only a member that is down, and the relay, have the lost stream's trades.
-    let [leader, follower, holder] = cluster.roles();
-    cluster.kill(&[holder]);
-    scene.stop_relay();
-    let cluster = &mut scene.cluster;
-    cluster.damage(&[leader, follower], FileId { kind: Kind::Trades, page });
-    let retry = async || {
-        let impatient = PublisherFile { patience_s: 4, ..file.clone() };
-        let (mut publisher, mut acks) = Publisher::open(&impatient, "lost", Start::New).await?;
-        publisher.send(batch("lost", 1, 3)).await?;
-        acks.next().await
-    };
-    eventually("the retried job waits for the search", || {
-        let error = cluster.runtime.block_on(retry()).unwrap_err().to_string();
-        error.contains("the trades that a restore took back").then_some(())
+fn streams_that_wait_for_a_seat_call_only_once() {
+    const WAITING: usize = 100;
+    let cluster = Cluster::start(1);
+    let seated =
+        Vec::from_iter((0..64).map(|number| open_bare(&cluster, number, number, Mode::New).unwrap()));
+    let (mut file, proxy, calls) =
+        (cluster.publisher_file(), fresh_addresses().address, Arc::<AtomicUsize>::default());
+    let (node, counted) = (std::mem::replace(&mut file.nodes[0], proxy.clone()), calls.clone());
+    let listener = cluster.runtime.block_on(TcpListener::bind(proxy)).unwrap();
+    cluster.runtime.spawn(async move {
+        while let Ok((mut near, _)) = listener.accept().await {
+            counted.fetch_add(1, Ordering::SeqCst);
+            let mut far = TcpStream::connect(&node).await.unwrap();
+            tokio::spawn(async move { tokio::io::copy_bidirectional(&mut near, &mut far).await });
+        }
     });
+    let start = |number: usize| {
+        let file = file.clone();
+        let job = async move { Publisher::open(&file, &format!("job {number}"), Start::New).await.map(drop) };
+        // A burst of handshakes may be thinned out.
+        std::thread::sleep(Duration::from_millis(10));
+        cluster.runtime.spawn(job)
+    };
+    let jobs = Vec::from_iter((0..WAITING).map(start));
+    std::thread::sleep(Duration::from_secs(3));
+    assert!(jobs.iter().all(|job| !job.is_finished()));
+    drop(seated);
+    assert!(cluster.runtime.block_on(join_all(jobs)).into_iter().all(|job| job.unwrap().is_ok()));
+    // On a busy machine a call can time out.
+    assert!(calls.load(Ordering::SeqCst) <= 2 * WAITING, "{calls:?}");
+}
 
-    cluster.restart(holder);
+fn send_at(cluster: &Cluster, stream: &mut Stream, count: u64, position: &str) {
+    let mut batch = batch("fills", stream.publisher.next_row(), count);
+    batch.set_position(position);
+    cluster.runtime.block_on(stream.publisher.send(batch)).unwrap();
+}
+
+fn is_flushed(cluster: &Cluster, stream: &Stream, limit: Duration) -> bool {
+    cluster
+        .runtime
+        .block_on(async { timeout(limit, stream.publisher.flush()).await })
+        .map(Result::unwrap)
+        .is_ok()
+}
+
+/// The position and the next row.
+fn seek(cluster: &Cluster) -> (String, u64) {
+    let mut publisher = cluster.open(&cluster.publisher_file(), "fills", SEEK).publisher;
+    (String::from_utf8(publisher.position().unwrap().into()).unwrap(), publisher.next_row())
+}
+
+#[test]
+#[ignore = "long"]
+fn a_position_with_no_rows_is_acknowledged_as_a_trade_is_and_outlasts_the_leader() {
+    let mut cluster = Cluster::start(3);
+    let mut stream = cluster.stream("fills");
+    cluster.stop_witnesses();
+    send_at(&cluster, &mut stream, 0, "1");
+    assert!(!is_flushed(&cluster, &stream, QUIET));
+    cluster.start_witnesses();
+    assert!(is_flushed(&cluster, &stream, PATIENCE));
+
+    let [leader, _, _] = cluster.roles();
+    cluster.isolate(&[leader]);
+    for (count, position) in [(0, "2"), (3, "3"), (0, "4"), (0, "5")] {
+        send_at(&cluster, &mut stream, count, position);
+    }
+    cluster.kill(&[leader]);
+    assert!(is_flushed(&cluster, &stream, PATIENCE));
+    assert_eq!(seek(&cluster), ("5".into(), 4));
+}
+
+#[test]
+#[ignore = "long"]
+fn after_a_recovery_the_position_is_that_of_the_rows_that_were_taken_back() {
+    let mut scene = Scene::start(&[]);
+    let mut stream = scene.cluster.stream("fills");
+    send_at(&scene.cluster, &mut stream, 3, "with rows");
+    scene.cluster.wait_for_compaction();
+    send_at(&scene.cluster, &mut stream, 0, "with none");
+    assert!(is_flushed(&scene.cluster, &stream, PATIENCE));
+    scene.cut_relay_off();
+    send_at(&scene.cluster, &mut stream, 4, "lost");
+    assert!(!is_flushed(&scene.cluster, &stream, QUIET));
+    scene.cluster.kill(&ALL);
+    ALL.into_iter().for_each(|id| scene.cluster.wipe(id));
+    scene.cluster.judge.lock().may_branch = true;
     scene.restart_relay();
-    let cluster = scene.cluster;
-    let mut retried = cluster.open(&file, "lost", Start::New);
-    retried.send(3);
-    assert!(retried.next(PATIENCE).unwrap().unwrap_err().contains("the first row equals trade 6"));
-    cluster.open(&file, "honest", RESUME).publish(2);
-    cluster.finish(11);
+    scene.restore(&ALL);
+    assert_eq!(scene.cluster.recovered().unwrap().trades, 8);
+    assert_eq!(seek(&scene.cluster), ("with none".into(), 4));
 }

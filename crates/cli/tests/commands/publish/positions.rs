@@ -63,8 +63,7 @@ fn a_position_commits_with_rows_or_with_none() {
 #[test]
 fn fills_after_the_last_position_are_compared_and_skipped() {
     let network = Network::start(0);
-    bridge(&network, 3, &[]).succeeds();
-    bridge_after(&network, "2", messages(3..4).strip_suffix("TIN,3,1,3.3,3\n").unwrap()).succeeds();
+    bridge_after(&network, "", messages(0..4).strip_suffix("TIN,3,1,3.3,3\n").unwrap()).succeeds();
     assert_eq!(position(&network), "2");
     bridge_after(&network, "2", &messages(5..8)).refuses("not the ones");
     bridge(&network, 6, &[]).succeeds();
