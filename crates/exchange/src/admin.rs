@@ -15,7 +15,6 @@ use tokio::time::timeout;
 
 use crate::archive::keep_all_for;
 use crate::command::{Command, Outcome};
-use crate::consensus::NOT_LEADING;
 use crate::features::Feature;
 use crate::file_set::FileSet;
 use crate::holding::{Holding, own_holding};
@@ -23,7 +22,6 @@ use crate::inventory::Inventory;
 use crate::ledger::Witnesses;
 use crate::ledger::{Change, ProgressChange, ProgressStatus};
 use crate::member::{Member, Members, NodeId};
-use crate::peer::if_sent;
 use crate::recovery::branch::{self, RECOVERING};
 use crate::recovery::plan::{Opening, Plan, Progress};
 use crate::recovery::publishers::{is_spent, revoke};
@@ -31,20 +29,17 @@ use crate::recovery::relay_heads::all_agree;
 use crate::recovery::reminder::{EntryId, Reminder};
 use crate::recovery::runs::Runs;
 use crate::recovery::salvage;
+use crate::refusal::Cause;
 use crate::register;
 use crate::replica::page_end;
 use crate::shared::Shared;
 use crate::vault::{Secret, WrappedKey};
-use crate::witness_changes::NOT_SYNCED;
 
 /// A node this many seconds behind the time is not ready, since what it serves would be stale.
 const BEHIND_S: u64 = 2;
 
 /// How long the members have to report that they are not in doubt.
 const REPORT_TIME: Duration = Duration::from_secs(1);
-
-/// Begins a refusal of a new key that may pass, as when the relays have been heard.
-pub(crate) const NOT_YET: &str = "the key cannot be changed yet";
 
 const UNPROVEN: &str =
     "waiting for most members, or the witnesses, to confirm that this node's disk is not an old copy";
@@ -56,10 +51,6 @@ pub(crate) enum Order {
     AddPublisher {
         name: String,
         id: u64,
-    },
-    /// From the command of release 0.2.0.
-    RevokePublisher {
-        name: String,
     },
     Rotate(WrappedKey),
     AdmitMember {
@@ -81,8 +72,6 @@ pub(crate) enum Order {
     CopyHead(Epoch),
     /// Answered by the node's [`Inventory`].
     Inventory,
-    /// From the command of 0.3.0, and refused.
-    RotateGivingUp(WrappedKey),
     /// Answered by the publishers' numbers, by name.
     Publishers,
     Revoke(Vec<Revocation>),
@@ -111,7 +100,7 @@ pub(crate) enum Order {
     ChangeWitnesses(Witnesses),
     /// Answered by whether every relay confirms the node's history.
     RelaysAgree,
-    /// Answered by the status. A node that does not know the feature hangs up.
+    /// Answered by the status.
     Knows(Feature),
     Enable(Feature),
     Progress(ProgressChange),
@@ -196,11 +185,9 @@ pub struct NodeStatus {
     pub last_trades_ns: BTreeMap<String, u64>,
     /// What will stop it unless the operator acts.
     pub warnings: Vec<String>,
-    /// The nodes that have left for good, unless this one is of 0.3.0 and does not say.
-    #[serde(deserialize_with = "if_sent")]
-    pub retired: Option<BTreeSet<NodeId>>,
+    /// The nodes that have left for good.
+    pub retired: BTreeSet<NodeId>,
     /// The publishers that may amend, unless the feed takes no amendments yet.
-    #[serde(deserialize_with = "if_sent")]
     pub amenders: Option<Vec<String>>,
     /// Whether [`Feature::Streams`] is enabled.
     pub records_streams: bool,
@@ -215,13 +202,6 @@ pub struct NodeStatus {
 }
 
 impl NodeStatus {
-    /// Whether it knows that this node has left for good. After a restore, a number that the members' numbers skip may
-    /// belong to a node that has yet to join again.
-    pub(crate) fn has_retired(&self, id: NodeId) -> bool {
-        let is_skipped = id < self.unused_node_id && !self.members.contains_key(&id);
-        self.retired.as_ref().map_or(is_skipped, |retired| retired.contains(&id))
-    }
-
     pub(crate) fn of(shared: &Shared) -> Self {
         let Shared { id, consensus, .. } = shared;
         let leading = consensus.leads();
@@ -279,7 +259,7 @@ impl NodeStatus {
             lagging_witnesses,
             is_stalled,
             progress: ledger.sources.status(shared.feed.start_ns(ledger.open.epoch)),
-            retired: Some((0..ledger.unused_node_id()).filter(|id| ledger.is_retired(*id)).collect()),
+            retired: (0..ledger.unused_node_id()).filter(|id| ledger.is_retired(*id)).collect(),
             records_streams: ledger.streams.is_recorded(),
             amenders: ledger.has_amendments.then(|| ledger.streams.amenders()),
         }
@@ -300,7 +280,6 @@ pub(crate) async fn obey(shared: &Shared, order: Order) -> Result<Answer> {
             add_publisher(shared, is_spent(recovery, &name), name, id).await?
         }
         Order::AddPublisherAgain { name, id } => add_publisher(shared, true, name, id).await?,
-        Order::RevokePublisher { name } => commit(shared, Command::RevokePublisher { name }).await?,
         Order::Publishers => return Ok(Answer::Publishers(shared.ledger.lock().streams.numbers())),
         Order::Revoke(revocations) => {
             revoke(recovery, revocations).await?;
@@ -310,7 +289,6 @@ pub(crate) async fn obey(shared: &Shared, order: Order) -> Result<Answer> {
             }
         }
         Order::Rotate(key) => rotate(shared, key).await?,
-        Order::RotateGivingUp(_) => bail!("only `tickproof recover --without` gives a history up"),
         Order::Plan(plan) => return branch::follow_plan(recovery, plan).map(Answer::Progress),
         Order::Halt => branch::halt(recovery).await?,
         Order::BranchEpoch => return branch::opening(recovery).await.map(Answer::BranchEpoch),
@@ -365,8 +343,10 @@ async fn change_witnesses(shared: &Shared, next: Witnesses) -> Result<()> {
     let lagging = Vec::from_iter(next.present.iter().filter(|it| !custody.keeps_up(it)).cloned());
     ensure!(
         next.is_majority(|it| custody.keeps_up(it)) && lagging.iter().all(|it| now.contains(it)),
-        "{NOT_SYNCED} {}. A witness must run with the operator's newest credentials, follow every member, and have caught up",
-        lagging.join(", ")
+        Cause::NotSynced.and(format!(
+            " {}. A witness must run with the operator's newest credentials, follow every member, and have caught up",
+            lagging.join(", ")
+        ))
     );
     commit(shared, Command::Witnesses(next)).await
 }
@@ -384,11 +364,14 @@ async fn add_publisher(shared: &Shared, is_again: bool, name: String, id: u64) -
 async fn check_key(shared: &Shared, key: &WrappedKey) -> Result<()> {
     let signer = key.signer(&shared.vault);
     // A replaced member that a restore has brought back gets no new key, so another must commit it.
-    ensure!(signer.is_ok() || !shared.consensus.hand_over().await, NOT_LEADING);
+    ensure!(signer.is_ok() || !shared.consensus.hand_over().await, Cause::NotLeading);
     let delegation = *signer?.delegation();
     Keyring::new(shared.feed, 0).admit(&delegation)?;
     let unused = NodeStatus::of(shared).unused_key_serial;
-    ensure!(delegation.serial >= unused, "{NOT_YET}: serial {} has been used", delegation.serial);
+    ensure!(
+        delegation.serial >= unused,
+        Cause::KeyNotYet.and(format!(": serial {} has been used", delegation.serial))
+    );
     Ok(())
 }
 
@@ -408,7 +391,10 @@ async fn rotate(shared: &Shared, key: WrappedKey) -> Result<()> {
     let is_proven = shared.agreement.runs(Runs::has_proven_majority);
     if !is_sound || !is_proven || !shared.agreement.is_current() || shared.ledger.lock().is_halted() {
         let reason = NodeStatus::of(shared).waiting;
-        bail!("{NOT_YET}: {}", reason.as_deref().unwrap_or("most members are not in touch"));
+        bail!(
+            Cause::KeyNotYet
+                .and(format!(": {}", reason.as_deref().unwrap_or("most members are not in touch")))
+        );
     }
     check_key(shared, &key).await?;
     commit(shared, Command::Rotate(key)).await

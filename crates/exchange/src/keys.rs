@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tickproof_core::{Epoch, Timeline};
 use tokio::time::{Instant, sleep};
 
-use crate::admin::{NOT_YET, NodeStatus, Order};
+use crate::admin::{NodeStatus, Order};
 use crate::files::{self, NodeFile, OperatorFile};
 use crate::host::{Host, RealHost};
 use crate::init::DEFAULT_KEY_LIFE;
@@ -16,6 +16,7 @@ use crate::member::NodeId;
 use crate::operator::Operator;
 use crate::orders::POLL;
 use crate::recovery::plan::Opening;
+use crate::refusal::Cause;
 use crate::vault::{Secret, Vault, WrappedKey};
 
 /// How long a new key waits for an exchange that is still hearing its relays or fetching their history.
@@ -34,7 +35,7 @@ impl Operator {
                 status.waiting.as_ref().filter(|_| status.next_epoch <= status.key_last_epoch)
                 && Timeline::of(recorded) > Timeline::of(status.key_serial)
             {
-                ensure!(Instant::now() < deadline, "{NOT_YET}: {reason}");
+                ensure!(Instant::now() < deadline, Cause::KeyNotYet.and(format!(": {reason}")));
                 sleep(POLL).await;
                 continue;
             }
@@ -53,7 +54,7 @@ impl Operator {
                 }
             };
             match self.tell_leader(&Order::Rotate(key.clone())).await {
-                Err(error) if error.to_string().starts_with(NOT_YET) && Instant::now() < deadline => {}
+                Err(error) if Cause::of(&error) == Some(Cause::KeyNotYet) && Instant::now() < deadline => {}
                 outcome => return outcome.map(|_| serial),
             }
             made = Some((serial, key));
@@ -61,7 +62,7 @@ impl Operator {
         }
     }
 
-    /// Fails if a node would stop at the present key. A leader of release 0.2.0 hangs up, and has no such key.
+    /// Fails if a node would stop at the present key.
     pub(crate) async fn check_opens_key(&self, node: &NodeFile) -> Result<()> {
         let (_, leader) = self.wait_for_leader().await?;
         let keys = self.ask_each::<Option<WrappedKey>>(&Order::WrappedKey, |id| id == leader.id).await;

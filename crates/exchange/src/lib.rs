@@ -44,6 +44,7 @@ mod outlet;
 mod own_keys;
 mod peer;
 mod recovery;
+mod refusal;
 mod register;
 mod replacement;
 mod replica;

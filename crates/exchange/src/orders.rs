@@ -1,7 +1,6 @@
 //! The operator's calls to nodes: finding the members and their leader, and getting an answer while nodes fail.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fmt;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -12,11 +11,11 @@ use tickproof_publisher::tls::{Caller, Identity};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::admin::{NodeStatus, Order};
-use crate::consensus::{NOT_LEADING, REPLACED, UNFINISHED};
 use crate::inventory::Inventory;
 use crate::member::NodeId;
 use crate::operator::Operator;
 use crate::peer::{GREETING_TIME, MAX_MESSAGE_BYTES, Motion};
+use crate::refusal::{Cause, Refusal};
 
 /// How long a node has to report its status, which takes three round trips.
 const STATUS_TIME: Duration = Duration::from_secs(2);
@@ -32,18 +31,6 @@ const CHECK_EVERY: Duration = Duration::from_secs(1);
 
 /// The pause before the nodes are asked again.
 pub(crate) const POLL: Duration = Duration::from_millis(50);
-
-/// A node's own reason not to carry out an order. After any other failure, it may have done so.
-#[derive(Debug)]
-struct Refusal(String);
-
-impl fmt::Display for Refusal {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(&self.0)
-    }
-}
-
-impl std::error::Error for Refusal {}
 
 impl Operator {
     /// Each member's address and status, in the order of their numbers. Members are those in `operator.toml`, and any
@@ -73,12 +60,12 @@ impl Operator {
     fn disown_replaced(&self, answers: &mut BTreeMap<NodeId, (String, Result<NodeStatus>)>) {
         let statuses = answers.values().filter_map(|(_, status)| status.as_ref().ok());
         let believed = statuses.filter(|status| !self.file.replaced.contains(&status.id));
-        let replaced = BTreeSet::from_iter(believed.clone().flat_map(|it| it.retired.clone()).flatten());
+        let replaced = BTreeSet::from_iter(believed.clone().flat_map(|it| it.retired.clone()));
         let present = believed.filter(|status| !replaced.contains(&status.id));
         let named = BTreeSet::from_iter(present.flat_map(|status| status.members.keys().copied()));
         for id in replaced.difference(&named) {
             if let Some((_, status @ Ok(_))) = answers.get_mut(id) {
-                *status = Err(anyhow!("exchange-{id} {REPLACED}"));
+                *status = Err(Refusal::replaced(*id).into());
             }
         }
     }
@@ -91,7 +78,7 @@ impl Operator {
     /// The history of the member at `address`.
     pub async fn inventory(&self, address: &str) -> Result<Inventory> {
         let answer = self.link(address).ask(&Order::Inventory).await;
-        answer.context("it does not say what history it holds, which takes a release as new as this command")
+        answer.context("it does not say what history it holds")
     }
 
     pub(crate) async fn status_at(&self, address: &str) -> Result<NodeStatus> {
@@ -100,15 +87,14 @@ impl Operator {
 
     /// Repeats `order` to whoever leads, for as long as an election may take. It may be carried out twice.
     pub(crate) async fn tell_leader(&self, order: &Order) -> Result<NodeStatus> {
-        self.ask_leader(order, |reason| [NOT_LEADING, UNFINISHED].iter().any(|it| reason.starts_with(it)))
-            .await
+        self.ask_leader(order, |cause| matches!(cause, Some(Cause::NotLeading | Cause::Unfinished))).await
     }
 
-    /// The same for any answer. A refusal is final unless its reason `passes` with time.
+    /// The same for any answer. A refusal is final unless its cause `passes` with time.
     pub(crate) async fn ask_leader<T: DeserializeOwned>(
         &self,
         order: &Order,
-        passes: impl Fn(&str) -> bool,
+        passes: impl Fn(Option<Cause>) -> bool,
     ) -> Result<T> {
         let mut first_failed = None;
         loop {
@@ -121,7 +107,7 @@ impl Operator {
                 },
                 () = self.succession(&status) => anyhow!("exchange-{} has lost the lead", status.id),
             };
-            let is_final = error.downcast_ref().is_some_and(|Refusal(reason)| !passes(reason));
+            let is_final = error.downcast_ref().is_some_and(|refusal: &Refusal| !passes(refusal.cause));
             if is_final || first_failed.get_or_insert_with(Instant::now).elapsed() > LEADER_TIME {
                 return Err(error);
             }
@@ -257,8 +243,8 @@ impl<'a> OrderLink<'a> {
         };
         link.incoming.allow(MAX_MESSAGE_BYTES);
         link.outgoing.send(order).await?;
-        let answer: Result<T, String> = link.incoming.receive().await?;
+        let answer: Result<T, Refusal> = link.incoming.receive().await?;
         (self.link, self.is_silent) = (Some(link), false);
-        Ok(answer.map_err(Refusal)?)
+        Ok(answer?)
     }
 }

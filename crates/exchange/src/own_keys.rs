@@ -98,7 +98,7 @@ impl Operator {
 fn replaced(file: &OperatorFile, leader: &NodeStatus) -> Result<BTreeSet<NodeId>> {
     let mut replaced = file.replaced.clone();
     let is_named = |id| leader.members.contains_key(&id) || file.members.contains_key(&id);
-    replaced.extend((0..leader.unused_node_id).filter(|id| leader.has_retired(*id) || !is_named(*id)));
+    replaced.extend((0..leader.unused_node_id).filter(|id| leader.retired.contains(id) || !is_named(*id)));
     // Files of earlier releases show a replacement only by the number that their members lack.
     let newest = file.members.keys().copied().max().unwrap_or(0);
     for id in (0..newest).filter(|id| !file.members.contains_key(id) && !file.own_keys.contains_key(id)) {

@@ -173,7 +173,7 @@ impl Operator {
         while progressed.elapsed() < FETCH_TIME {
             let (_, status) = self.wait_for_leader().await?;
             ensure!(
-                !status.has_retired(new),
+                !status.retired.contains(&new),
                 "another replacement has given exchange-{new} up; prepare a new node"
             );
             let (mut others, leaving) =
@@ -230,7 +230,6 @@ impl Operator {
     async fn write_members(&mut self, old: NodeId) -> Result<()> {
         let (dir, lock) = (self.dir(), FolderLock::take(&self.path)?);
         let (address, leader) = self.wait_for_leader().await?;
-        // A leader of release 0.4.0 hangs up.
         let place = self.link(&address).ask(&Order::CommitPlace).await.ok();
         let mut members = leader.members.clone();
         members.retain(|id, _| leader.voters.contains(id));
@@ -240,7 +239,7 @@ impl Operator {
         file.replaced.insert(old);
         // A restore has brought a replaced member back, and only this file knows of its successor.
         if !leader.voters.is_disjoint(&file.replaced) {
-            let is_awaited = |id: &NodeId| !file.replaced.contains(id) && !leader.has_retired(*id);
+            let is_awaited = |id: &NodeId| !file.replaced.contains(id) && !leader.retired.contains(id);
             members.extend(file.members.clone().into_iter().filter(|(id, _)| is_awaited(id)));
             members.retain(|id, _| !file.replaced.contains(id));
         }
@@ -262,8 +261,9 @@ impl Operator {
 
 /// A replacement that has ended has taken its member out of the file's, and a recovery retires those of the others.
 fn unfinished(file: &OperatorFile, leader: &NodeStatus) -> BTreeSet<NodeId> {
-    let sits =
-        |id: &NodeId| file.members.contains_key(id) && leader.voters.contains(id) && !leader.has_retired(*id);
+    let sits = |id: &NodeId| {
+        file.members.contains_key(id) && leader.voters.contains(id) && !leader.retired.contains(id)
+    };
     file.replaced.iter().copied().filter(sits).collect()
 }
 

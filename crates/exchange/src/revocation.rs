@@ -16,10 +16,10 @@ impl Operator {
     /// Ends a publisher's connections and refuses its certificate from now on, also after a restore.
     pub async fn revoke_publisher(&self, name: &str) -> Result<()> {
         self.wait_for_leader().await?;
-        let publishers: Numbers = self.ask_leader(&Order::Publishers, |_| true).await.context(
-            "the leader does not list its publishers, which takes a release as new as this command; until every \
-             member is upgraded, revoke with the command of their release",
-        )?;
+        let publishers: Numbers = self
+            .ask_leader(&Order::Publishers, |_| true)
+            .await
+            .context("the leader does not list its publishers")?;
         let id = *publishers.get(name).with_context(|| format!("there is no publisher {name:?}"))?;
         let revoked = self.edit_operator_file(|file| {
             file.revoked.insert(id);
@@ -30,7 +30,7 @@ impl Operator {
         self.tell_leader(&order).await.map(drop)
     }
 
-    /// Has the members tell the relays that a publisher has had this name. Those of release 0.2.0 hang up.
+    /// Has the members tell the relays that a publisher has had this name.
     pub(crate) async fn spend_name(&self, name: &str) {
         let spent = Revocation::sign(self.feed(), &self.root_key(), number_of(&self.file.vault_key, name));
         self.ask_each::<NodeStatus>(&Order::Revoke(vec![spent]), |_| true).await;

@@ -6,7 +6,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow};
+use anyhow::Result;
 use futures_util::FutureExt;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -17,12 +17,12 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_util::io::InspectReader;
 
-use crate::consensus::REPLACED;
 use crate::ledger::MAX_LIVE_STREAMS;
 use crate::member::NodeId;
 use crate::open_files::Caps;
 use crate::peer::{GREETING_TIME, MAX_MESSAGE_BYTES, SPARE_LIFE, Service};
 use crate::recovery::missing_files;
+use crate::refusal::Refusal;
 use crate::shared::Shared;
 use crate::{admin, ingest, nonce_roots};
 
@@ -172,7 +172,7 @@ async fn answer_each<R: DeserializeOwned, T: Serialize, F: Future<Output = Resul
     loop {
         let request = timeout(IDLE_TIME, link.incoming.receive()).await??;
         if shared.ledger.lock().is_retired(from) {
-            return reply::<()>(&mut link.outgoing, Err(anyhow!("exchange-{from} {REPLACED}"))).await;
+            return link.outgoing.send(&Err::<(), _>(Refusal::replaced(from))).await;
         }
         reply(&mut link.outgoing, answer(request).await).await?;
     }
@@ -191,5 +191,5 @@ async fn serve_operator(shared: &Shared, mut link: Link) -> io::Result<()> {
 }
 
 async fn reply<T: Serialize>(outgoing: &mut Outgoing, answer: Result<T>) -> io::Result<()> {
-    outgoing.send(&answer.map_err(|error| format!("{error:#}"))).await
+    outgoing.send(&answer.map_err(Refusal::from)).await
 }

@@ -16,11 +16,8 @@ use crate::member::NodeId;
 use crate::operator::Operator;
 use crate::orders::{LEADER_TIME, POLL};
 use crate::recovery::relay_heads::HEARING_TIME;
+use crate::refusal::Cause;
 use crate::topology::check_count;
-
-/// Begins the refusal of a change that may pass, as when the new witness has just started.
-pub(crate) const NOT_SYNCED: &str =
-    "the witnesses were not changed, since the leader has no recent word of a sync from";
 
 const NO_CREDENTIALS: &str =
     "its word does not count, since it runs without its newest credentials: restart it with those";
@@ -78,7 +75,7 @@ impl Operator {
         let next = self.changed_witnesses(&now, &add, &remove)?;
         if (&next.present, &next.archive) != (&now.present, &now.archive) {
             let order = Order::ChangeWitnesses(Witnesses { former: Some(now.present), ..next });
-            self.ask_leader::<crate::NodeStatus>(&order, |reason| reason.starts_with(NOT_SYNCED)).await?;
+            self.ask_leader::<crate::NodeStatus>(&order, |cause| cause == Some(Cause::NotSynced)).await?;
         }
         self.settled_witnesses().await
     }

@@ -30,12 +30,10 @@ use crate::command::{Command, Outcome};
 use crate::halt::Halt;
 use crate::member::{Member, Members, NodeId};
 use crate::peer::{Dialer, Peer, Service};
+use crate::refusal::Cause;
 
 /// The log is held in memory. Past this size the leader takes no trades until a snapshot shortens it.
 pub(crate) const MAX_LOG_BYTES: usize = 1 << 30;
-
-/// The refusal of a command that never reached the log, and so can be given again.
-pub(crate) const NOT_LEADING: &str = "nothing was changed, since no leader is in touch with a majority";
 
 /// One spell of this node as leader. What is proposed under it is refused once another has led.
 #[derive(Clone, Copy)]
@@ -283,7 +281,7 @@ impl Consensus {
     pub(crate) async fn commit(&self, command: Command) -> Result<Outcome> {
         match self.writer()?.client_write(command).await {
             Ok(written) => Ok(written.data),
-            Err(RaftError::APIError(ClientWriteError::ForwardToLeader(_))) => bail!(NOT_LEADING),
+            Err(RaftError::APIError(ClientWriteError::ForwardToLeader(_))) => bail!(Cause::NotLeading),
             Err(error) => Err(error).context("the order was interrupted, and may have been carried out"),
         }
     }

@@ -15,21 +15,19 @@ use tokio::sync::RwLockReadGuard;
 use tokio::time::{Instant, sleep};
 
 use super::generation::may_conflict;
-use super::local::{Consensus, NOT_LEADING};
+use super::local::Consensus;
 use super::machine::Raft;
 use super::messages::{ANSWER_TIME, Message, Standing, ask};
 use super::types::Membership;
 use crate::member::{Member, Members, NodeId};
 use crate::peer::{GREETING_TIME, Service};
+use crate::refusal::Cause;
 
 /// How often the members are told of each other.
 const INTRODUCE_EVERY: Duration = Duration::from_millis(250);
 
 /// How long a node that has just started may take to set its log aside.
 const START_TIME: Duration = Duration::from_secs(3);
-
-/// Begins every refusal that an election or a change in progress can cause, which the operator's side waits out.
-pub(crate) const UNFINISHED: &str = "the change of members is unfinished; repeat the command";
 
 /// Raft, for writing to the log. This node does not begin to remove itself while one exists.
 pub(super) struct Writer<'a> {
@@ -48,9 +46,9 @@ impl Deref for Writer<'_> {
 impl Consensus {
     /// Fails while this node removes itself from the members, and afterwards.
     pub(super) fn writer(&self) -> Result<Writer<'_>> {
-        let (raft, _writing) = (self.raft()?, self.writing.try_read().ok().context(NOT_LEADING)?);
+        let (raft, _writing) = (self.raft()?, self.writing.try_read().ok().context(Cause::NotLeading)?);
         let members = raft.server_metrics().borrow_watched().membership_config.clone();
-        ensure!(members.voter_ids().any(|id| id == self.id), NOT_LEADING);
+        ensure!(members.voter_ids().any(|id| id == self.id), Cause::NotLeading);
         Ok(Writer { raft, _writing })
     }
 
@@ -60,7 +58,7 @@ impl Consensus {
             .admitting
             .try_lock()
             .ok()
-            .with_context(|| format!("{UNFINISHED} once no other node is joining"))?;
+            .with_context(|| Cause::Unfinished.and(" once no other node is joining"))?;
         let raft = self.writer()?;
         let Members { voters, addresses, .. } =
             raft.server_metrics().borrow_watched().membership_config.membership().into();
@@ -74,15 +72,17 @@ impl Consensus {
                 let mut peer = self.dialer.peer(*id, &addresses[id], Service::Consensus);
                 ensure!(
                     ask::<Standing>(&mut peer, Message::Standing(None), GREETING_TIME).await.is_err(),
-                    "{UNFINISHED} once exchange-{id} has taken a member's place, or stop that node to give it up"
+                    Cause::Unfinished.and(format!(
+                        " once exchange-{id} has taken a member's place, or stop that node to give it up"
+                    ))
                 );
             }
             if !strays.is_empty() {
                 raft.change_membership(ChangeMembers::RemoveNodes(strays), false)
                     .await
-                    .context(UNFINISHED)?;
+                    .context(Cause::Unfinished)?;
             }
-            raft.add_learner(new, member, true).await.context(UNFINISHED)?;
+            raft.add_learner(new, member, true).await.context(Cause::Unfinished)?;
         }
         Ok(())
     }
@@ -92,7 +92,9 @@ impl Consensus {
         let (mut peer, began) = (self.dialer.peer(new, member, Service::Consensus), Instant::now());
         loop {
             let standing = ask(&mut peer, Message::Standing(None), ANSWER_TIME).await.with_context(|| {
-                format!("{UNFINISHED} once exchange-{new} answers the leader. If it ran before a restore, restart it")
+                Cause::Unfinished.and(format!(
+                    " once exchange-{new} answers the leader. If it ran before a restore, restart it"
+                ))
             })?;
             if !may_conflict(&standing, &self.standing()) {
                 return Ok(());
@@ -126,22 +128,24 @@ impl Consensus {
              any replacement that is under way"
         );
         if !sets.contains(&voters) {
-            let joint =
-                Membership::new([sets, vec![voters.clone()]].concat(), addresses).context(UNFINISHED)?;
+            let joint = Membership::new([sets, vec![voters.clone()]].concat(), addresses)
+                .context(Cause::Unfinished)?;
             let unchanged = Precondition::LastMembershipLogId { last_membership_log_id: *logged.log_id() };
-            raft.append_membership(joint, EntryPayload::Blank, [unchanged]).await.context(UNFINISHED)?;
+            raft.append_membership(joint, EntryPayload::Blank, [unchanged])
+                .await
+                .context(Cause::Unfinished)?;
         } else {
             // An earlier leader's entry may not be applied yet.
-            self.lead().await.context(UNFINISHED)?;
+            self.lead().await.context(Cause::Unfinished)?;
         }
-        recorded.await.context(UNFINISHED)?;
+        recorded.await.context(Cause::Unfinished)?;
         let alone = if old == self.id { Some(self.writing.clone().write_owned().await) } else { None };
         // In a task, so that the lock outlasts the change even if the operator hangs up.
         let change = tokio::spawn(async move {
             let _alone = alone;
             raft.change_membership(voters, false).await
         });
-        change.await?.context(UNFINISHED)?;
+        change.await?.context(Cause::Unfinished)?;
         Ok(())
     }
 

@@ -15,9 +15,7 @@ use super::messages::{ANSWER_TIME, Message, Standing, ask};
 use super::types::{Ballot, Entry, LogId, Membership, Vote};
 use crate::member::{Member, Members, NodeId};
 use crate::peer::Service;
-
-/// Ends the refusal that a replaced member gets for any request. It shows a later log, and so is no silence.
-pub(crate) const REPLACED: &str = "has been replaced";
+use crate::refusal::Cause;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum LineupSource {
@@ -30,7 +28,7 @@ fn entry_at(place: Place) -> LogId {
 }
 
 pub(super) fn is_replaced(error: &anyhow::Error) -> bool {
-    error.to_string().ends_with(REPLACED)
+    Cause::of(error) == Some(Cause::Replaced)
 }
 
 impl Consensus {

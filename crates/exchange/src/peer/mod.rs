@@ -7,7 +7,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result};
 use futures_util::FutureExt;
 use futures_util::future::join_all;
 use parking_lot::{Mutex, MutexGuard};
@@ -22,6 +22,7 @@ pub(crate) use self::motion::Motion;
 use self::round_trips::RoundTrips;
 use crate::host::Host;
 use crate::member::{Member, Members, NodeId};
+use crate::refusal::Refusal;
 
 /// The largest message between members, which a snapshot of the most symbols must fit in: all that a length can say.
 pub(crate) const MAX_MESSAGE_BYTES: usize = u32::MAX as usize;
@@ -29,7 +30,7 @@ pub(crate) const MAX_MESSAGE_BYTES: usize = u32::MAX as usize;
 /// How long a caller has for its handshake, and then for its first request.
 pub(crate) const GREETING_TIME: Duration = Duration::from_secs(5);
 
-/// What a member's connection is for, which is its first message. A request is answered by a `Result<T, String>`.
+/// What a member's connection is for, which is its first message. A request is answered by a `Result<T, Refusal>`.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum Service {
     /// Raft's requests, and those of recovery.
@@ -198,10 +199,10 @@ impl Peer {
         let mut link = self.motion.clone().unless_still(limit, self.take_link()).await.context(LATE)??;
         let exchange = async {
             link.outgoing.send(request).await?;
-            link.incoming.receive::<Result<T, String>>().await
+            link.incoming.receive::<Result<T, Refusal>>().await
         };
         let answer = self.motion.unless_still(limit, exchange).await.context(LATE)??;
         self.link = Some(link);
-        answer.map_err(|refusal| anyhow!(refusal))
+        Ok(answer?)
     }
 }

@@ -253,10 +253,9 @@ impl Run<'_> {
             inventories.iter().map(|it| it.gap(&inventories)).max_by_key(FileSet::len).unwrap_or_default();
         for answer in answers.values() {
             let pages = self.operator.link(&answer.address).ask(&Order::LeftPages).await;
-            // Release 0.4.0 hangs up, and never steps back.
-            let pages = if gap.is_empty() { Ok(pages.unwrap_or_default()) } else { pages }.context(
-                "a member does not hand over its open page, which needs a release as new as this command",
-            )?;
+            // Without a gap, nothing is lost with these pages.
+            let pages = if gap.is_empty() { Ok(pages.unwrap_or_default()) } else { pages }
+                .context("a member does not hand over its open page")?;
             self.salvage.keep_left(&answer.address, pages)?;
         }
         let relays = answers.values().flat_map(|it| it.progress.relays.clone()).collect();

@@ -23,7 +23,7 @@ impl Operator {
     /// Has the members tell the relays of every node that has left for good, by this status or `operator.toml`. That cannot
     /// be undone, so a number that the members only skip does not count.
     pub(crate) async fn announce_replacements(&self, leader: &NodeStatus) {
-        let replaced = &self.file.replaced | &leader.retired.clone().unwrap_or_default();
+        let replaced = &self.file.replaced | &leader.retired;
         let order = Order::Revoke(replaced.into_iter().map(|id| self.revocation_of(id)).collect());
         self.ask_each::<NodeStatus>(&order, |_| true).await;
     }
