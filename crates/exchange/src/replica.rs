@@ -317,7 +317,7 @@ impl Replica {
         self.agreement.doubt.note_taking_back(index);
         let checkpoint = checkpoint.as_deref().map(Checkpoint::from_bytes).transpose()?;
         let epochs = epochs.iter().map(|epoch| SignedEpoch::from_bytes(epoch).map(Arc::new));
-        let (view, has_parted) = self
+        let (view, parted) = self
             .sealer
             .restore(SignedPlace {
                 index,
@@ -332,12 +332,12 @@ impl Replica {
         self.resume_at(&view);
         let mut ledger = self.ledger.lock();
         // The streams stand only if no trade is new to the log, and none of the log's is dropped.
-        let drops_any = has_parted || had_open_trades || view.end() < ledger.open.epoch;
+        let drops_any = parted.is_some() || had_open_trades || view.end() < ledger.open.epoch;
         if latest.details.trade_count != ledger.trades || drops_any {
             ledger.streams.retire_all();
         }
         let lost = ledger.recorded.end.min(view.end())..view.end();
-        ledger.streams.note_lost(index, lost, has_parted);
+        ledger.streams.note_lost(index, lost, parted);
         // Earlier releases count no versions, and a snapshot of theirs must lead to the same state as the log before it.
         if ledger.has_amendments {
             ledger.pending.give_up();

@@ -80,7 +80,7 @@ pub(crate) enum Origin {
 
 enum Job {
     Commit(Step),
-    Restore(Box<SignedPlace>, oneshot::Sender<(Arc<View>, bool)>),
+    Restore(Box<SignedPlace>, oneshot::Sender<(Arc<View>, Option<Epoch>)>),
     /// With its index in the log.
     Rebuild(u64, Anew, oneshot::Sender<()>),
 }
@@ -140,8 +140,8 @@ impl Sealer {
         self.queue(Job::Commit(Step::Recorded(epoch, head))).await
     }
 
-    /// Moves the forest to `place`, and drops the epochs that are not signed. Also says whether it has left its history.
-    pub(crate) async fn restore(&self, place: SignedPlace) -> Result<(Arc<View>, bool)> {
+    /// Moves the forest to `place`, and drops the epochs that are not signed. Also says where it has left its history, if it has.
+    pub(crate) async fn restore(&self, place: SignedPlace) -> Result<(Arc<View>, Option<Epoch>)> {
         self.finish(|done| Job::Restore(place.into(), done)).await
     }
 
@@ -187,8 +187,8 @@ fn work(around: &Surroundings, halt: &Halt, queue: &mut mpsc::Receiver<Job>) -> 
                 let restored =
                     Worker::restore(around, halt, worker.take().map(|worker| worker.forest), *place)?;
                 let view = worker.insert(restored).forest.view();
-                let has_parted = left.is_some_and(|left| left.parts_from(&view).is_some());
-                done.send((view, has_parted)).ok();
+                let parted = left.and_then(|left| left.parts_from(&view));
+                done.send((view, parted)).ok();
             }
         }
     }
@@ -308,7 +308,7 @@ impl<'a> Worker<'a> {
         } = closed;
         let closed_ns = RealHost.wall_ns();
         self.around.host.before_building(epoch, &mut trades);
-        let body = trades.index(&self.around.feed, epoch).with_streams(&streams);
+        let body = trades.index_with_streams(&self.around.feed, epoch, &streams);
         let body = sources
             .iter()
             .fold(body, |body, (word, settings)| body.with_word(word, settings))

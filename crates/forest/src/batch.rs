@@ -96,6 +96,11 @@ impl Batch {
     /// # Panics
     /// If a trade's time is outside `epoch`, or before that of an earlier trade of its symbol.
     pub fn index(&self, feed: &Feed, epoch: Epoch) -> Body {
+        self.index_with_streams(feed, epoch, &[])
+    }
+
+    /// The same with the [records of their streams](Body::with_streams), which count towards that limit.
+    pub fn index_with_streams(&self, feed: &Feed, epoch: Epoch, records: &[u8]) -> Body {
         let context = Context {
             times: feed.start_ns(epoch)..feed.end_ns(epoch),
             first: self.first,
@@ -111,7 +116,8 @@ impl Batch {
             body
         };
         let body = lay_out(Shape::Selective);
-        if body.len() <= MAX_TREE_BYTES { body } else { lay_out(Shape::Plain) }.into()
+        let fits = body.len() + records.len() <= MAX_TREE_BYTES;
+        Body::from(if fits { body } else { lay_out(Shape::Plain) }).with_streams(records)
     }
 
     /// The tree of one kind's trades.

@@ -27,8 +27,8 @@ pub(crate) struct Lost {
     /// Where the log last took history back.
     pub(crate) index: u64,
     pub(crate) epochs: Range<Epoch>,
-    /// Whether the log's own history parts from that one before them.
-    has_parted: bool,
+    /// Whether the log has given up epochs of which it does not know which streams they changed.
+    is_blind: bool,
     /// Whether a [`Finding::Gap`] has been applied.
     has_gap: bool,
 }
@@ -76,7 +76,7 @@ impl Lost {
             true => Finding::Uncounted(names),
             false => Finding::Unused(names),
         }));
-        found.extend(self.has_parted.then_some(Finding::Gap));
+        found.extend(self.is_blind.then_some(Finding::Gap));
         found.reverse();
         found
     }
@@ -84,12 +84,13 @@ impl Lost {
 
 impl Streams {
     /// The log's entry at `index` has taken these epochs back, and dropped whatever the log had of them and of later ones.
-    pub(crate) fn note_lost(&mut self, index: u64, mut epochs: Range<Epoch>, mut has_parted: bool) {
-        if let Some(earlier) = &self.restores.lost {
-            (epochs.start, has_parted) =
-                (epochs.start.min(earlier.epochs.start), has_parted || earlier.has_parted);
-        }
-        self.restores.lost = Some(Lost { index, epochs, has_parted, has_gap: false });
+    /// The log's own signed history may have `parted` from that one earlier.
+    pub(crate) fn note_lost(&mut self, index: u64, epochs: Range<Epoch>, parted: Option<Epoch>) {
+        let earlier = self.restores.lost.take();
+        let start = earlier.iter().map(|it| it.epochs.start).chain(parted).fold(epochs.start, Epoch::min);
+        let is_blind = parted.is_some_and(|at| self.recorded_from.is_none_or(|first| at < first))
+            || earlier.is_some_and(|it| it.is_blind);
+        self.restores.lost = Some(Lost { index, epochs: start..epochs.end, is_blind, has_gap: false });
         self.changed.clear();
     }
 

@@ -88,9 +88,10 @@ fn restart(streams: &mut Streams) {
 }
 
 /// Takes back the epochs of `history` from `first` on, and admits the publisher again before their records are read.
-fn recover(streams: &mut Streams, first: usize, history: &[Option<Vec<Record>>]) {
+fn recover(streams: &mut Streams, first: usize, parted: Option<usize>, history: &[Option<Vec<Record>>]) {
+    let epoch = |at: usize| Epoch(at.min(history.len()) as u64);
     streams.retire_all();
-    streams.note_lost(7, Epoch(first.min(history.len()) as u64)..Epoch(history.len() as u64), false);
+    streams.note_lost(7, epoch(first)..epoch(history.len()), parted.map(epoch));
     streams.start_timeline();
     streams.readmit_publisher("desk".into(), 1).unwrap();
     restart(streams);
@@ -104,11 +105,11 @@ fn recover(streams: &mut Streams, first: usize, history: &[Option<Vec<Record>>])
 }
 
 fn recover_whole(streams: &mut Streams) {
-    recover(streams, 1, &vec![Some(Vec::new()); 2]);
+    recover(streams, 1, None, &vec![Some(Vec::new()); 2]);
 }
 
 fn recover_with_gap(streams: &mut Streams) {
-    recover(streams, 1, &[Some(Vec::new()), None]);
+    recover(streams, 1, None, &[Some(Vec::new()), None]);
 }
 
 /// The streams after each pair of the things that can befall a stream of this name, which has a row.
@@ -316,21 +317,24 @@ fn run(epochs: &[Vec<Step>]) -> (Vec<Streams>, Vec<Option<Vec<Record>>>) {
     (states, history)
 }
 
-/// The log ends anywhere before or after the history that is taken back, and has recorded any of its epochs.
+/// The log ends anywhere before or after the history that is taken back, may have parted from it, and has recorded any of its
+/// epochs.
 #[test]
 fn a_recovered_stream_resumes_exactly_where_the_history_ends_or_not_at_all() {
     for seed in 0..300 {
         let random = &mut StdRng::seed_from_u64(seed);
         let step =
             |random: &mut StdRng| (random.random_range(0..3), random.random_range(0..3), random.random());
-        let (states, mut history) = run(&Vec::from_iter(
-            (0..8).map(|_| (0..random.random_range(0..3)).map(|_| step(random)).collect()),
-        ));
+        let epochs =
+            Vec::from_iter((0..16).map(|_| (0..random.random_range(0..3)).map(|_| step(random)).collect()));
+        let (shared, (states, mut history)) = (random.random_range(0..=8), run(&epochs[..8]));
+        let (logged, _) = run(&[&epochs[..shared], &epochs[8 + shared..]].concat());
         let gap = random.random::<bool>().then(|| history[random.random_range(0..8)] = None);
         for (log_end, history_end) in (0..=8_usize).flat_map(|log_end| (1..=8).map(move |end| (log_end, end)))
         {
-            let mut streams = states[log_end].clone();
-            recover(&mut streams, log_end.saturating_sub(random.random_range(0..3)), &history[..history_end]);
+            let (mut streams, recorded) =
+                (logged[log_end].clone(), log_end.saturating_sub(random.random_range(0..3)));
+            recover(&mut streams, recorded, (shared < recorded).then_some(shared), &history[..history_end]);
             for signed in [0, 1, 2].map(|writer| states[history_end].record(writer)) {
                 match may_open(&streams, &signed.stream, Mode::Resume) {
                     Ok(Opening::Inheriting(record)) => assert_eq!(*record, signed, "{seed}"),
