@@ -53,6 +53,7 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | [amending-at-the-exchange](amending-at-the-exchange.md) | How a repeated amendment is recognised, and busts under load |
 | [keeping-for-the-archive](keeping-for-the-archive.md) | Members keep what the archive lacks |
 | [proven-files](proven-files.md) | A folder reads only files of its own history |
+| [streams-outlive-the-members](streams-outlive-the-members.md) | Each epoch carries its streams' names and positions, encrypted |
 | [telling-repeated-runs](telling-repeated-runs.md) | How a repeated run is told from a new one |
 | **Feed and relay** | |
 | [feed-far](feed-far.md) | An erasure code against TCP and QUIC, direct against a tree, and what 60 far sites showed |

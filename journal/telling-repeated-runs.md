@@ -1,5 +1,7 @@
 # Telling a repeated run from a new one
 
+[streams-outlive-the-members](streams-outlive-the-members.md) supersedes the search of restored trades and the rules for unnamed streams.
+
 Five bugs signed a whole input twice. In each, the second run had another identity than the first: a name where there was none, another publisher, an edited beginning, or a name that a restore had lost.
 
 | Option | Outcome |

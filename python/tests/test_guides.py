@@ -124,25 +124,35 @@ def test_a_matching_engine_that_writes_csv_and_dies_mid_row(market: Network) -> 
     assert refs(market, "PIPED") == [str(n) for n in range(1000)]
 
 
-def test_a_matching_engine_that_seeks(market: Network, monkeypatch: pytest.MonkeyPatch) -> None:
-    (program,) = examples("Connecting a matching engine", "python", "publishing.md")
+def test_a_bridge_that_seeks(market: Network, monkeypatch: pytest.MonkeyPatch) -> None:
+    (program,) = examples("Resume from a position", "python", "publishing.md")
     monkeypatch.chdir(market.folder)
 
     def run(crash_at: int | None) -> None:
-        def fills(after: int) -> Iterator[SimpleNamespace]:
-            for n in range(after, 1000):
-                if n == crash_at:
+        def messages(after: int) -> Iterator[SimpleNamespace]:
+            for offset in range(after + 1, 1001):
+                if offset == crash_at:
                     raise ConnectionError
                 time.sleep(0.001)
-                yield SimpleNamespace(symbol="SOUGHT", price="10.5", qty=2, side="buy", id=str(n))
+                ids = [] if offset % 2 else [offset - 2, offset - 1]
+                yield SimpleNamespace(offset=offset, fills=[("SOUGHT", 10, 2, "buy", str(n)) for n in ids])
 
-        exec(program, {"engine": SimpleNamespace(fills=fills)})
+        exec(program, {"broker": SimpleNamespace(messages=messages)})
 
     for crash_at in (300, 700):
         with pytest.raises(ConnectionError):
             run(crash_at)
     run(None)
     assert refs(market, "SOUGHT") == [str(n) for n in range(1000)]
+
+
+def test_so_does_one_in_another_language(market: Network) -> None:
+    (script,) = examples("Resume from a position", "sh", "publishing.md")
+    for last in (40, 100):
+        rows = f"seq $((${{2:-0}} + 1)) {last} | sed 's/.*/SHELL,10,1,&,&/'"
+        command = ["bash", "-c", f"bridge() {{ echo symbol,price,qty,ref,offset; {rows}; }}\n{script}"]
+        subprocess.run(command, cwd=market.folder, env=WITH_PROGRAM, check=True)
+    assert refs(market, "SHELL") == [str(n) for n in range(1, 101)]
 
 
 def test_the_script_does_not_bring_back_a_trade_that_was_deleted(network: Network, tmp_path: Path) -> None:
