@@ -13,14 +13,13 @@ use tickproof_forest::FileId;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
-use crate::archive::keep_all_for;
 use crate::command::{Command, Outcome};
 use crate::features::Feature;
 use crate::file_set::FileSet;
 use crate::holding::{Holding, own_holding};
 use crate::inventory::Inventory;
-use crate::ledger::Witnesses;
-use crate::ledger::{Change, ProgressChange, ProgressStatus};
+use crate::kept;
+use crate::ledger::{Change, Keeping, ProgressChange, ProgressStatus, Witnesses};
 use crate::member::{Member, Members, NodeId};
 use crate::recovery::branch::{self, RECOVERING};
 use crate::recovery::plan::{Opening, Plan, Progress};
@@ -116,8 +115,10 @@ pub(crate) enum Order {
     CommitPlace,
     /// Answered by all that the node and its relays have been given.
     Revocations,
-    /// Has the node keep all its files until the archive at this address says what it lacks. Answered by the status.
-    AwaitArchive(String),
+    /// Answered by the log's [`Keeping`] and its witnesses.
+    Keeping,
+    /// Adds to that. With a head, that must be the leader's last before the page.
+    Keep(Keeping, Option<[u8; 32]>),
     /// Answered by the node's [`Taken`](crate::sealer::Taken) files.
     Taken,
 }
@@ -140,6 +141,7 @@ pub(crate) enum Answer {
     RelaysAgree(bool),
     LeftPages(Vec<Vec<Bytes>>),
     Taken(FileSet),
+    Keeping((Keeping, Witnesses)),
     Place(EntryId),
     Revocations(Vec<Revocation>),
 }
@@ -219,6 +221,7 @@ impl NodeStatus {
         let waiting = waiting.or(register).or(shared.agreement.complaint(recorded)).or(obstacle);
         let stall = shared.recovery.stall();
         let (is_stalled, waiting) = (stall.is_some(), waiting.or(stall).or(behind));
+        let waiting = waiting.or(shared.recovery.fullness.reason().map(String::from));
         // Stopping another member before then would make a start from cold.
         let is_proven = shared.agreement.runs(|runs, _| runs.is_proven(*id));
         let waiting = waiting.or((!is_proven).then(|| UNPROVEN.into()));
@@ -300,7 +303,11 @@ pub(crate) async fn obey(shared: &Shared, order: Order) -> Result<Answer> {
         Order::LeftPages => return Ok(Answer::LeftPages(salvage::left_pages(recovery))),
         Order::Taken => return Ok(Answer::Taken(recovery.taken.lock().clone())),
         Order::Remind(reminder) => reminder.apply(recovery),
-        Order::AwaitArchive(address) => keep_all_for(&shared.outlet, address).await?,
+        Order::Keeping => {
+            let ledger = shared.ledger.lock();
+            return Ok(Answer::Keeping((ledger.keeping(), ledger.witnesses.clone())));
+        }
+        Order::Keep(entry, head) => kept::commit(recovery, entry, head).await?,
         Order::CommitPlace => return Ok(Answer::Place(shared.consensus.commit_place().await?.into())),
         Order::Revocations => return Ok(Answer::Revocations(shared.outlet.server.revocations())),
         Order::RelaysAgree => return Ok(Answer::RelaysAgree(all_agree(recovery).await)),
@@ -325,7 +332,7 @@ pub(crate) async fn obey(shared: &Shared, order: Order) -> Result<Answer> {
             return Ok(Answer::Head(shared.outlet.signed_head(epoch).await.map(|head| head.0)));
         }
         Order::Inventory => {
-            return Inventory::of(&shared.outlet, &recovery.retentions).await.map(Answer::Inventory);
+            return Inventory::of(recovery).await.map(Answer::Inventory);
         }
         Order::CopyFile(id) => {
             return own_holding(&shared.outlet, FileId::from_bytes(&id)?).await.map(Answer::File);

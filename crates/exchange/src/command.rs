@@ -9,8 +9,7 @@ use tickproof_core::{Epoch, Nonce};
 use tickproof_publisher::Note;
 use tickproof_publisher::protocol::{Open, Rows};
 
-use crate::ledger::Witnesses;
-use crate::ledger::{Change, MAX_RECORD_BYTES, ProgressChange};
+use crate::ledger::{Change, Keeping, MAX_RECORD_BYTES, ProgressChange, Witnesses};
 use crate::member::NodeId;
 use crate::register::Seats;
 use crate::vault::WrappedKey;
@@ -71,6 +70,8 @@ pub(crate) enum Command {
     Seats(Seats),
     /// Changes what is asked of publishers' progress, from the open epoch on.
     Progress(ProgressChange),
+    /// Says that more history is kept outside the members and the witnesses, or given up. Nothing else permits deletion.
+    Kept(Keeping),
 }
 
 /// A publisher's batch with its exchange time.

@@ -1,7 +1,7 @@
 //! Which epochs are safe outside the members, so that their trades and amendments may be acknowledged.
 //!
-//! Each [witness](Witnesses) tells every member how far it has synced the feed without a gap. An epoch is safe once most
-//! witnesses have said so. Nobody else's word counts, and nothing else ends the wait.
+//! Each [witness](Witnesses) tells every member which unbroken run of epochs it has synced. That counts if it reaches back to
+//! what witnesses [owe](tickproof_forest::Kept::owed). An epoch is safe once most witnesses have said so. Nobody else's word counts, and nothing else ends the wait.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -9,11 +9,12 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tickproof_core::Epoch;
 use tickproof_feed::wire::{Stored, endpoint};
+use tickproof_forest::PAGE_EPOCHS;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
 use crate::command::Command;
-use crate::ledger::Witnesses;
+use crate::ledger::{Ledger, Witnesses};
 use crate::recovery::state::Recovery;
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
@@ -106,9 +107,18 @@ async fn hear_witnesses(node: &Recovery) {
     }
 }
 
+/// Files are proven from the newest head backwards, so a restore could use none that lie before a gap.
+fn is_unbroken(ledger: &Ledger, word: &Stored) -> bool {
+    word.first.0 <= ledger.kept().owed * PAGE_EPOCHS
+}
+
 /// Takes it in place of the relay's last one, if it is of this node's history.
 async fn take_word(Recovery { custody, outlet, ledger, .. }: &Recovery, relay: String, word: Stored) {
     let end = word.last.next();
+    if !is_unbroken(&ledger.lock(), &word) {
+        custody.synced.lock().remove(&relay);
+        return;
+    }
     if custody.synced.lock().get(&relay) == Some(&end)
         || outlet.signed_head(word.last).await != Some(word.head)
     {
@@ -132,7 +142,9 @@ async fn watch_for_stalls(node: &Recovery) {
         }
         let (due, synced) = (announced.pop_front(), custody.synced.lock().clone());
         let keeping_up = words.borrow().clone().into_iter().filter(|(relay, (heard_at, word))| {
-            heard_at.elapsed() < SILENCE && (word.last >= end || synced.get(relay).copied() >= due)
+            heard_at.elapsed() < SILENCE
+                && is_unbroken(&node.ledger.lock(), word)
+                && (word.last >= end || synced.get(relay).copied() >= due)
         });
         *custody.keeping_up.lock() = Some(keeping_up.map(|(relay, _)| relay).collect());
         let witnesses = node.relays.named();
@@ -140,7 +152,7 @@ async fn watch_for_stalls(node: &Recovery) {
         let stall = (looks >= STALL_LOOKS).then(|| {
             format!(
                 "trading needs most witnesses, and this node has no recent word of a sync from {}. Each must run with its \
-                 newest credentials, follow every member, and have room on its disk",
+                 newest credentials, follow every member, have fetched what no backup holds, and have room on its disk",
                 Vec::from_iter(witnesses.all().into_iter().filter(|it| custody.lags(it))).join(", ")
             )
         });

@@ -16,6 +16,27 @@ pub struct FileSet {
 }
 
 impl FileSet {
+    /// Both files of each of these pages.
+    pub fn of_pages(pages: Range<u64>) -> Self {
+        Self::of_runs(&[Kind::Page, Kind::Trades].map(|kind| kind.run(pages.clone())))
+    }
+
+    pub(crate) fn of_runs<'a>(runs: impl IntoIterator<Item = &'a Range<FileId>>) -> Self {
+        let mut set = Self::default();
+        runs.into_iter().for_each(|run| set.insert_pages(run.start.kind, run.start.page..run.end.page));
+        set
+    }
+
+    /// The pages of which it has either file.
+    pub(crate) fn pages(&self) -> RangeSet<u64> {
+        &self.summaries | &self.trades
+    }
+
+    /// This gap, and the trades that its summaries would have proven.
+    pub(crate) fn with_unproven(&self) -> Self {
+        Self { summaries: self.summaries.clone(), trades: self.pages() }
+    }
+
     /// How many files it has.
     pub fn len(&self) -> u64 {
         self.summaries.iter().chain(self.trades.iter()).map(|pages| pages.end - pages.start).sum()

@@ -128,9 +128,9 @@ pub(crate) struct OperatorFile {
     /// The names that `publishers add` has given out, which a restore may make the exchange forget.
     #[serde(default)]
     pub(crate) publishers: BTreeSet<String>,
-    /// Whether the operator has chosen to do without an archive. `feed.toml` has the address of one.
-    #[serde(default)]
-    pub(crate) archive_declined: bool,
+    /// Release 0.5.0 wrote this, and nothing reads it.
+    #[serde(default, rename = "archive_declined", skip_serializing)]
+    pub(crate) _archive_declined: bool,
     /// The members that have left for good. One stays in `members` too until its replacement has finished.
     #[serde(default)]
     pub(crate) replaced: BTreeSet<NodeId>,

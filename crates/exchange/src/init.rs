@@ -76,7 +76,7 @@ pub fn init_with_history(
         timeline_key: Vec::new(),
         revoked: Default::default(),
         publishers: Default::default(),
-        archive_declined: archive.is_none(),
+        _archive_declined: false,
         replaced: Default::default(),
         members_at: None,
         own_keys: Default::default(),

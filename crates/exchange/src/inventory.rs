@@ -2,15 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Context, Result};
-use serde::{Deserialize, Deserializer, Serialize};
+use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
 use tickproof_forest::{Kind, PAGE_EPOCHS};
 use tokio::task::spawn_blocking;
 
 use crate::file_set::FileSet;
+use crate::kept::obeying_view;
 use crate::member::NodeId;
-use crate::outlet::Outlet;
-use crate::recovery::retentions::Retentions;
+use crate::recovery::state::Recovery;
 
 /// One member's history.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -23,39 +23,34 @@ pub struct Inventory {
     pub missing: FileSet,
     /// Every file that the feed has finished.
     finished: FileSet,
-    #[serde(deserialize_with = "if_sent")]
-    more: More,
-}
-
-/// What release 0.4.0 does not send.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-struct More {
     /// The files that it lacks and would keep beyond its retention. They are no gap if they have expired everywhere.
     wanted: FileSet,
     /// The retention that each other member has last told it, if its own has a limit.
     others_keep_s: BTreeMap<NodeId, u64>,
 }
 
-fn if_sent<'de, D: Deserializer<'de>>(from: D) -> Result<More, D::Error> {
-    Ok(More::deserialize(from).unwrap_or_default())
-}
-
 impl Inventory {
-    pub(crate) async fn of(outlet: &Outlet, retentions: &Retentions) -> Result<Self> {
-        let view = outlet.view().filter(|_| outlet.is_serving()).context("starting")?;
+    pub(crate) async fn of(node: &Recovery) -> Result<Self> {
+        ensure!(node.outlet.is_serving(), "starting");
+        let (view, retentions) = (obeying_view(node).await?, &node.retentions);
         retentions.apply(view.archive());
         let (retention_s, others_keep_s) = (retentions.own_s, retentions.said_s());
         let list = move || {
-            let ([mut kept, mut owed, mut finished], archive) = (<[FileSet; 3]>::default(), view.archive());
+            let (archive, end, mut owed) = (view.archive(), view.end().0 / PAGE_EPOCHS, FileSet::default());
             for kind in [Kind::Page, Kind::Trades] {
-                let end = view.end().0 / PAGE_EPOCHS;
-                kept.insert_pages(kind, archive.oldest(kind)..end);
                 owed.insert_pages(kind, archive.oldest_owed(&view, kind)..end);
-                finished.insert_pages(kind, 0..end);
             }
-            let lacked = FileSet::from_iter(archive.missing(&view));
-            let more = More { wanted: lacked.without(&owed), others_keep_s };
-            Self { retention_s, held: kept.without(&lacked), missing: lacked.within(&owed), finished, more }
+            let (finished, lacked) =
+                (FileSet::of_pages(0..end), FileSet::of_runs(archive.missing_runs(&view).iter()));
+            let held = finished.without(&FileSet::of_runs(archive.unheld(&view).iter()));
+            Self {
+                retention_s,
+                held,
+                missing: lacked.within(&owed),
+                finished,
+                wanted: lacked.without(&owed),
+                others_keep_s,
+            }
         };
         Ok(spawn_blocking(list).await?)
     }
@@ -75,13 +70,13 @@ impl Inventory {
 
     /// The files that one of `members` holds, and that this one has yet to fetch.
     pub fn arrears<'a>(&self, members: impl IntoIterator<Item = &'a Self>) -> FileSet {
-        let lacked = self.missing.with(&self.more.wanted);
+        let lacked = self.missing.with(&self.wanted);
         lacked.without(&members.into_iter().fold(lacked.clone(), |rest, member| rest.without(&member.held)))
     }
 
     /// The retention that another member has last told this one, in the form of [`Self::keeps_s`].
     pub(crate) fn heard_s(&self, member: NodeId) -> Option<u64> {
-        self.more.others_keep_s.get(&member).copied()
+        self.others_keep_s.get(&member).copied()
     }
 
     /// The retention, in a form that compares.

@@ -3,13 +3,11 @@
 use std::fs;
 use std::sync::Arc;
 use std::thread;
-use std::time::Duration;
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use tickproof_core::FeedFile;
 use tickproof_disk::Lock;
-use tickproof_feed::wire::endpoint;
 use tickproof_forest::{Archive, Location, View};
 use tickproof_ops::Endpoint;
 use tickproof_publisher::tls::{Answerer, Caller, Identity};
@@ -36,7 +34,7 @@ use crate::sealer::{FOREST_DIR, Sealer, Surroundings};
 use crate::seats::Seats;
 use crate::shared::Shared;
 use crate::vault::Vault;
-use crate::{custody, metrics, nonce_roots, sequencer, server, warnings};
+use crate::{custody, kept, metrics, nonce_roots, sequencer, server, warnings};
 
 /// How a node is started.
 pub struct Options {
@@ -80,12 +78,9 @@ impl Node {
             TcpListener::bind(listen).await.with_context(|| format!("cannot listen on {listen}"))?;
         // Opening the log writes, and the disk may be full of history that has expired.
         let location = Location { dir: data_dir.join(FOREST_DIR), disk: options.host.clone() };
-        Archive::expire_stored(location.clone(), feed, file.retention())
+        Archive::bind(&location)
+            .and_then(|()| Archive::expire_stored(location.clone(), feed, file.retention()))
             .with_context(|| format!("cannot use {}", location.dir.display()))?;
-        if let Some(archive) = &first_witnesses.archive {
-            Archive::presume_after_upgrade(location.clone(), feed, endpoint(archive))
-                .with_context(|| format!("cannot use {}", location.dir.display()))?;
-        }
         let folder = Folder::open(data_dir, &feed.id.0, options.host.clone())?;
 
         let (halt, mark) = (Halt::default(), Mark(folder.clone()));
@@ -122,6 +117,7 @@ impl Node {
             cold_start: Mutex::new(history_guard::HEARING.into()),
             missing_witnesses: Mutex::default(),
             is_ready: Default::default(),
+            fullness: Default::default(),
             unpacking: Arc::default(),
             steering: Default::default(),
         };
@@ -190,7 +186,6 @@ impl Node {
 
         let (mut work, node) = (JoinSet::new(), shared.clone());
         work.spawn(halt.clone().on_error(async move { resume::run(&node.recovery, mark).await }));
-        let (data_dir, retention) = (data_dir.clone(), file.retention_s.map(Duration::from_secs));
         let (node, feed_listen) =
             (shared.clone(), addresses.feed_listen.as_ref().unwrap_or(&addresses.feed).clone());
         work.spawn(halt.clone().on_error(async move {
@@ -204,7 +199,8 @@ impl Node {
                 custody::run(&node.recovery),
                 history_guard::guard(&node.recovery, &node.clock, &node.door),
                 resume::forget_finished_plans(&node.recovery),
-                warnings::watch(&node, &data_dir, retention),
+                warnings::watch(&node),
+                kept::run(&node.recovery),
                 nonce_roots::forward(&node, roots),
                 missing_files::fill(&node.recovery),
                 retentions::keep_alike(&node.recovery),

@@ -196,6 +196,11 @@ impl Replica {
                 (ledger.seats, ledger.seated_at) = (seats, index);
                 Outcome::Done
             }
+            Command::Kept(entry) => {
+                let kept = &mut self.ledger.lock().kept;
+                *kept = Some(kept.take().unwrap_or_default().with(&entry));
+                Outcome::Done
+            }
             Command::Upgrade => {
                 self.ledger.lock().upgraded = true;
                 self.choose_format();
@@ -440,6 +445,7 @@ impl Replica {
         self.resume_at(&view);
         ledger.recorded = Recorded { end: view.end(), head: view.head(), taken_back_at: 0 };
         ledger.resumed = view.tip().stint().resumed();
+        ledger.first_page = view.end().0 / PAGE_EPOCHS;
         ledger.initial_end = if index == 0 { view.end() } else { Epoch(0) };
         self.agreement.doubt.note_taking_back(0);
         self.agreement.doubt.set_recovery_id(None);

@@ -253,6 +253,7 @@ impl Tenure<'_> {
                 waiting.rows.pop_front_if(|(_, writer, lanes, rows, _)| {
                     self.open.reserve_records(self.writers.insert(*writer).into());
                     self.shared.consensus.log_bytes() < MAX_LOG_BYTES
+                        && self.shared.recovery.fullness.reason().is_none()
                         && self.symbols.has_room(*lanes)
                         && self.open.admit_rows(rows)
                 })

@@ -1,7 +1,5 @@
 //! Says, well beforehand, what would stop the node.
 
-use std::collections::VecDeque;
-use std::path::Path;
 use std::time::{Duration, Instant};
 
 use tickproof_core::{Delegation, Epoch, Feed, MAX_SYMBOLS};
@@ -18,29 +16,13 @@ const DAY: Duration = Duration::from_secs(24 * 3600);
 /// How long before its end a key is warned of. A short-lived one gets a quarter of its life.
 const KEY_NOTICE: Duration = Duration::from_secs(30 * 24 * 3600);
 
-/// The history's growth is judged over this many looks at most, and a tenth of them at least.
-const GROWTH_LOOKS: usize = 60;
-
-/// The room that the log needs beside the history, at a busy time.
-const SPARE_BYTES: u64 = 256 << 20;
-
 /// Keeps [`Shared::warnings`] up to date, and logs them.
-pub(crate) async fn watch(shared: &Shared, data_dir: &Path, retention: Option<Duration>) {
-    let (mut sizes, mut logged) = (VecDeque::new(), (0, Instant::now()));
+pub(crate) async fn watch(shared: &Shared) {
+    let mut logged = (0, Instant::now());
     loop {
         let (mut warnings, key) = (Vec::new(), shared.ledger.lock().delegation);
         if let Some(view) = shared.outlet.view() {
-            // By the feed's own time, which runs fast after an outage.
-            sizes.push_front((
-                shared.feed.start_ns(view.end()) / 1_000_000_000,
-                view.archive().bytes_on_disk(),
-            ));
-            sizes.truncate(GROWTH_LOOKS);
-            let ((now_s, size), (then_s, earlier)) = (sizes[0], sizes[sizes.len() - 1]);
-            let grown = size.saturating_sub(earlier) * u64::from(sizes.len() > GROWTH_LOOKS / 10);
-            let bytes_per_s = grown / now_s.saturating_sub(then_s).max(1);
-            let free = tickproof_disk::free_bytes(data_dir).unwrap_or(u64::MAX);
-            warnings.extend(of_disk(free, bytes_per_s, retention));
+            warnings.extend(view.archive().room_warning());
             warnings.extend(view.archive().sync_warning());
             warnings.extend(of_symbols(view.latest().map_or(0, |it| it.head.head.lanes as usize - 1)));
         }
@@ -55,17 +37,6 @@ pub(crate) async fn watch(shared: &Shared, data_dir: &Path, retention: Option<Du
         *shared.warnings.lock() = warnings;
         tokio::time::sleep(LOOK_EVERY).await;
     }
-}
-
-fn of_disk(free_bytes: u64, bytes_per_s: u64, retention: Option<Duration>) -> Option<String> {
-    let ahead = retention.unwrap_or(DAY).min(DAY);
-    (free_bytes < SPARE_BYTES + bytes_per_s * ahead.as_secs()).then(|| {
-        let (free_mb, mb_per_h) = (free_bytes / 1_000_000, bytes_per_s * 3600 / 1_000_000);
-        format!(
-            "its disk is filling, with {free_mb} MB left and history growing by {mb_per_h} MB an hour: make room, or \
-             set retention_s"
-        )
-    })
 }
 
 fn of_symbols(listed: usize) -> Option<String> {
@@ -104,11 +75,7 @@ mod tests {
     }
 
     #[test]
-    fn a_disk_and_the_list_of_symbols_are_warned_of_before_they_are_full() {
-        let (gb, minute) = (1_000_000_000, Some(Duration::from_secs(60)));
-        assert!(of_disk(200 * gb, 3_000_000, None).unwrap().contains("10800 MB an hour"));
-        assert_eq!([of_disk(300 * gb, 3_000_000, None), of_disk(gb, 3_000_000, minute)], [None, None]);
-        assert!(of_disk(gb / 10, 0, minute).is_some());
+    fn the_list_of_symbols_is_warned_of_before_it_is_full() {
         assert!(of_symbols(MAX_SYMBOLS / 2).is_none() && of_symbols(MAX_SYMBOLS / 10 * 8).is_some());
     }
 }

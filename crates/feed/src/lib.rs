@@ -8,7 +8,6 @@ mod archive;
 mod caller;
 mod fill;
 mod follow;
-mod gaps;
 mod issues;
 mod limits;
 mod meters;

@@ -1,12 +1,12 @@
 //! What all the tasks of one exchange node or relay share.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tickproof_core::{Epoch, Feed, FeedFile, Head, Nanos, Signer};
+use tickproof_core::{Epoch, Feed, FeedFile, Head, Signer};
 use tickproof_forest::{View, count_files};
 use tokio::net::TcpStream;
 use tokio::sync::{Notify, watch};
@@ -19,7 +19,7 @@ use crate::nonces::Batcher;
 use crate::roster::Roster;
 use crate::sender::Line;
 use crate::wire::credentials::Credentials;
-use crate::wire::{self, ArchiveState, CallError, Fork, Keeping, KeyedHead, Report, Stored};
+use crate::wire::{self, ArchiveState, CallError, Fork, Keepers, KeyedHead, Report, SignedKept, Stored};
 
 pub(crate) struct Node {
     pub feed: Feed,
@@ -48,10 +48,12 @@ pub(crate) struct Node {
     pub held_by_callers: Mutex<BTreeMap<String, Head>>,
     /// At an exchange node, what each relay of the operator's last said that it has synced, and when.
     pub synced_by_callers: watch::Sender<BTreeMap<String, (std::time::Instant, Stored)>>,
-    /// The archive's last word on what it lacks, and when that came.
-    pub archive_lacks: Mutex<Option<(Nanos, Keeping)>>,
-    /// At an exchange node, the endpoints of any archives that the operator has declined.
-    pub declined_archives: Mutex<BTreeSet<String>>,
+    /// At an exchange node, what its log says that witnesses must keep.
+    pub keepers: Mutex<Option<Keepers>>,
+    /// At a relay of the operator's, the newest word of that, which it passes on.
+    pub signed_kept: Mutex<Option<SignedKept>>,
+    /// Held while it acts on one.
+    pub obeying: Mutex<()>,
     /// At a relay, what it has stored.
     pub stored: watch::Sender<Option<Stored>>,
     pub standing: Mutex<Standing>,
@@ -97,8 +99,9 @@ impl Node {
             signer: Mutex::default(),
             held_by_callers: Mutex::default(),
             synced_by_callers: Default::default(),
-            archive_lacks: Mutex::default(),
-            declined_archives: Mutex::default(),
+            keepers: Mutex::default(),
+            signed_kept: Mutex::default(),
+            obeying: Mutex::default(),
             stored: Default::default(),
             standing: Mutex::default(),
         }

@@ -1,13 +1,13 @@
 //! The feed as a node serves it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io;
 use std::net::{SocketAddr, TcpListener};
 use std::path::Path;
 use std::sync::Arc;
 
 use tickproof_core::{Epoch, FeedFile, Head, MS, Nanos, Nonce, Signer};
-use tickproof_forest::{Body, SignedBody, View};
+use tickproof_forest::{Body, PAGE_EPOCHS, SignedBody, View};
 use tickproof_ops::{Background, Registry, gauge};
 use tokio::sync::watch;
 
@@ -19,7 +19,7 @@ use crate::pace::{now, sleep_until};
 use crate::scrub;
 use crate::serve::Door;
 use crate::wire::credentials::{Credentials, Revocation};
-use crate::wire::{Parcel, SignedLineup, Stored};
+use crate::wire::{Keepers, Parcel, SignedLineup, Stored};
 
 /// The least time between an exchange node's nonce roots.
 const ROOT_GAP: Nanos = 5 * MS;
@@ -172,9 +172,9 @@ impl Server {
         self.node.issues.is_newest_issue(address, issued_ms)
     }
 
-    /// The endpoints at which the operator wants no archive, and has named none in its place. No relay keeps files for them.
-    pub fn set_declined_archives(&self, declined: BTreeSet<String>) {
-        *self.node.declined_archives.lock() = declined;
+    /// Says what the log has the witnesses keep. They are told under the key that signs the heads.
+    pub fn set_keepers(&self, keepers: Keepers) {
+        *self.node.keepers.lock() = Some(keepers);
     }
 
     /// Takes a list that verifies and is newer than its own.
@@ -238,6 +238,25 @@ impl Server {
         add("feed_epochs", "The number of the first epoch not yet held", |node| {
             node.view().map_or(0.0, |view| view.end().0 as f64)
         });
+        add(
+            "feed_disk_left_seconds",
+            "How long the disk lasts as history grows, or +Inf if that stops first",
+            |node| {
+                node.view()
+                    .and_then(|view| view.archive().time_to_full())
+                    .map_or(f64::INFINITY, |it| it.as_secs_f64())
+            },
+        );
+        add(
+            "feed_unkept_seconds",
+            "Feed time that a member or a witness may not delete, for want of the archive or a backup",
+            |node| {
+                let unkept = |view: Arc<View>| {
+                    view.end().0.saturating_sub(view.archive().kept().page.saturating_mul(PAGE_EPOCHS))
+                };
+                node.view().map_or(0, unkept) as f64 * node.epoch_time().as_secs_f64()
+            },
+        );
         add("feed_relay_list_serial", "The serial of the relay list held", |node| {
             node.roster.serial() as f64
         });

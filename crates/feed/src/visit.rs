@@ -12,7 +12,7 @@ use tokio::time::{sleep, timeout};
 use crate::caller::{MAX_DATA_BYTES, ask, report};
 use crate::wire::credentials::{Holder, Revocation};
 use crate::wire::web::{self, Socket};
-use crate::wire::{self, CallError, Knowledge, Lack, Reply, Report, Request, SignedLineup, Stored};
+use crate::wire::{self, CallError, Holdings, Knowledge, Lack, Reply, Report, Request, SignedLineup, Stored};
 
 /// Files that are asked for before the first answer is read.
 const FILES_AT_ONCE: usize = 64;
@@ -89,9 +89,22 @@ impl Visit {
         self.packed(&Request::Checkpoint).await
     }
 
-    /// The same for the newest from which it has jumped, of those with fewer than so many `pages`.
-    pub async fn packed_checkpoint_before(&mut self, pages: u64) -> Result<Option<Bytes>, CallError> {
-        self.packed(&Request::CheckpointBefore(pages)).await
+    /// What it holds before page `end`, and whether it proves to hold credentials of the operator's for `address`. A relay of
+    /// release 0.5.0 hangs up.
+    pub async fn holdings(
+        &mut self,
+        feed: &Feed,
+        address: &str,
+        end: u64,
+    ) -> Result<(Holdings, bool), CallError> {
+        let challenge = Digest(rand::random());
+        let Reply::Holdings(signed) = ask(&mut self.socket, &Request::Holdings(end, challenge)).await? else {
+            return Err(wire::invalid("it does not say what it holds").into());
+        };
+        let author = signed.author(feed, &challenge);
+        let is_own =
+            author.is_some_and(|it| it.holder == Holder::Operator && it.address == wire::endpoint(address));
+        Ok((signed.holdings, is_own))
     }
 
     /// The epochs of `range` that it holds, up to the first that it lacks, still [packed](wire::Signed::pack). Each must

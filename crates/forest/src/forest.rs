@@ -38,7 +38,21 @@ impl Forest {
         feed: Feed,
         retention: Retention,
     ) -> Result<Option<Self>, ForestError> {
-        let archive = Archive::open(dir.into(), feed, retention)?;
+        Self::resume(Archive::open(dir.into(), feed, retention)?)
+    }
+
+    /// The same for a witness, whose newest files may be the only copies. It fails if the disk cannot read its checkpoint or
+    /// its records.
+    pub fn open_strictly(
+        dir: Location,
+        feed: Feed,
+        retention: Retention,
+    ) -> Result<Option<Self>, ForestError> {
+        Self::resume(Archive::open_as(dir, feed, retention, true)?)
+    }
+
+    fn resume(archive: Arc<Archive>) -> Result<Option<Self>, ForestError> {
+        let feed = *archive.feed();
         let mut stored = archive.read_checkpoint()?.into_iter().chain(archive.milestones());
         let opened = stored.find_map(|checkpoint| checkpoint.open(&mut Keyring::new(feed, 0)).ok());
         drop(stored);
@@ -169,8 +183,8 @@ impl Forest {
 
     /// Follows the epochs in its own files and in `more`, while they verify. Of its files it reads only as many as a crash
     /// can leave after a stored checkpoint, so a start without one does not rebuild the whole history.
-    /// In a folder with milestones, those limit it.
-    pub fn replay(&mut self, mut more: BTreeMap<Epoch, Arc<SignedEpoch>>) {
+    /// In a folder with milestones, those limit it. It fails if it ends at a file that the disk cannot read.
+    pub fn replay(&mut self, mut more: BTreeMap<Epoch, Arc<SignedEpoch>>) -> io::Result<()> {
         let (keyring, first) = (&mut Keyring::new(*self.view.feed(), 0), self.view.pages());
         let mut bytes = 0;
         loop {
@@ -179,22 +193,20 @@ impl Forest {
                 (pages.saturating_sub(MAX_UNSYNCED_FILES as u64 / 2), bytes - bytes.min(MAX_UNSYNCED_BYTES));
             let is_enough = !self.archive().has_milestones()
                 && self.view.checkpoint().is_some_and(|it| it.is_worth_storing(synced.0, synced.1));
-            let Some(signed) = more.remove(&end).or_else(|| if is_enough { None } else { self.stored(end) })
+            let Some(signed) =
+                more.remove(&end).or_else(|| if is_enough { None } else { self.view.epoch(end).ok() })
             else {
-                return;
+                let id = FileId { kind: Kind::Trades, page: self.view.pages() };
+                return match self.archive().has_failed_to_read(id) {
+                    true => Err(io::Error::other(format!("cannot read the history file {id}"))),
+                    false => Ok(()),
+                };
             };
             bytes += signed.body.bytes().len();
             if self.follow(signed, keyring).is_err() {
-                return;
+                return Ok(());
             }
         }
-    }
-
-    /// An epoch from its own files. Nothing replays a second time, so this waits for a passing error of the disk.
-    fn stored(&self, epoch: Epoch) -> Option<Arc<SignedEpoch>> {
-        let (archive, id) = (self.archive(), FileId { kind: Kind::Trades, page: epoch.0 / PAGE_EPOCHS });
-        let read = || self.view.epoch(epoch).ok().or_else(|| archive.crowded_out_epoch(epoch));
-        read().or_else(|| archive.outwait_error(id).then(read)?)
     }
 
     fn adopt(&mut self, mut view: View) -> Arc<View> {

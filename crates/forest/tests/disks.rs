@@ -90,65 +90,73 @@ fn a_forest_starts_on_a_full_disk_and_lacks_what_it_cannot_store_again() {
     assert_eq!([1, 2].map(|page| forest.archive().has(trades(page))), [true, false]);
 }
 
-#[test]
-fn but_it_replays_those_pages_and_holds_them_in_memory() {
-    let (dir, epochs) = (TempDir::new().unwrap(), 4 * PAGE_EPOCHS);
-    let mut forest = Forest::create(&dir, feed(), Retention::FOR_EVER).unwrap();
-    grow(&mut forest, 1, 0);
-    let checkpoint = fs::read(dir.path().join("checkpoint")).unwrap();
-    grow(&mut forest, 3, 0);
-    drop(forest);
-    fs::write(dir.path().join("checkpoint"), checkpoint).unwrap();
-    let location = Location { dir: dir.path().into(), disk: Arc::new(Filling(true.into())) };
-    let mut forest = Forest::open(location, feed(), Retention::FOR_EVER).unwrap().unwrap();
-    forest.replay(Default::default());
-    _ = forest.flush();
-    assert_eq!(forest.view().end(), Epoch(epochs));
-    assert!((1..4).all(|page| forest.archive().unwritten(trades(page)).is_some()));
-}
-
-/// The folder's record has fitted, and lists them as it does the files of a history that was given up.
-#[test]
-#[should_panic(expected = "the replay stops at the stored checkpoint")]
-fn known_issue_so_does_a_second_start_if_they_have_not_fitted_in_between() {
-    let (dir, disk) = (TempDir::new().unwrap(), Arc::new(Filling(true.into())));
-    let mut forest = Forest::create(&dir, feed(), Retention::FOR_EVER).unwrap();
-    grow(&mut forest, 1, 0);
-    let checkpoint = fs::read(dir.path().join("checkpoint")).unwrap();
-    grow(&mut forest, 3, 0);
-    drop(forest);
-    fs::write(dir.path().join("checkpoint"), checkpoint).unwrap();
-    let location = Location { dir: dir.path().into(), disk: disk.clone() };
-    let forest = Forest::open(location, feed(), Retention::FOR_EVER).unwrap().unwrap();
-    disk.0.store(false, Relaxed);
-    forest.archive().sync_imported().unwrap();
-    drop(forest);
-    let mut forest = Forest::open(&dir, feed(), Retention::FOR_EVER).unwrap().unwrap();
-    forest.replay(Default::default());
-    assert!(forest.view().end() == Epoch(4 * PAGE_EPOCHS), "the replay stops at the stored checkpoint");
-}
-
-#[test]
-fn a_replay_waits_for_a_passing_read_error() {
+/// A witness's folder with four pages, whose stored checkpoint ends with the first.
+fn with_three_pages_to_replay() -> TempDir {
     let dir = TempDir::new().unwrap();
-    let mut forest = Forest::create(&dir, feed(), Retention::FOR_EVER).unwrap();
+    let mut forest = bound((&dir).into(), Retention::FOR_EVER);
     grow(&mut forest, 1, 0);
     let checkpoint = fs::read(dir.path().join("checkpoint")).unwrap();
     grow(&mut forest, 3, 0);
     drop(forest);
     fs::write(dir.path().join("checkpoint"), checkpoint).unwrap();
+    dir
+}
+
+/// A new forest of a member or a witness.
+fn bound(location: Location, retention: Retention) -> Forest {
+    Archive::bind(&location).unwrap();
+    Forest::create(location, feed(), retention).unwrap()
+}
+
+fn replayed_pages(dir: &TempDir) -> u64 {
+    let mut forest = Forest::open_strictly(dir.into(), feed(), Retention::FOR_EVER).unwrap().unwrap();
+    forest.replay(Default::default()).unwrap();
+    forest.view().end().0 / PAGE_EPOCHS
+}
+
+#[test]
+fn but_a_witness_does_not_start_and_replays_them_all_once_it_has_room() {
+    let dir = with_three_pages_to_replay();
+    for _ in 0..2 {
+        let location = Location { dir: dir.path().into(), disk: Arc::new(Filling(true.into())) };
+        assert!(Forest::open_strictly(location, feed(), Retention::FOR_EVER).is_err());
+    }
+    assert_eq!(replayed_pages(&dir), 4);
+}
+
+#[test]
+fn a_replay_fails_at_a_file_that_the_disk_cannot_read_and_that_file_is_not_denied() {
+    let dir = with_three_pages_to_replay();
     let mut forest = Forest::open(&dir, feed(), Retention::FOR_EVER).unwrap().unwrap();
-    let archive = forest.archive().clone();
-    let (pack, _) = archive.place(trades(1)).unwrap();
+    let (pack, _) = forest.archive().place(trades(1)).unwrap();
     fs::rename(&pack, pack.with_extension("away")).unwrap();
-    std::thread::scope(|scope| {
-        let replay = scope.spawn(|| forest.replay(Default::default()));
-        while archive.damaged().is_empty() && !replay.is_finished() {
-            std::thread::yield_now();
+    forest.replay(Default::default()).unwrap_err();
+    assert!(forest.archive().has_failed_to_read(trades(1)));
+    drop(forest);
+    fs::rename(pack.with_extension("away"), &pack).unwrap();
+    assert_eq!(replayed_pages(&dir), 4);
+}
+
+#[test]
+fn after_a_failed_sync_of_the_folder_its_files_go_to_new_packs() {
+    struct Failing(AtomicBool);
+    impl Disk for Failing {
+        fn sync_folder(&self, _: &Path) -> io::Result<()> {
+            if self.0.load(Relaxed) { Err(rustix::io::Errno::IO.into()) } else { Ok(()) }
         }
-        fs::rename(pack.with_extension("away"), &pack).unwrap();
-    });
-    assert_eq!(forest.view().end(), Epoch(4 * PAGE_EPOCHS));
+    }
+    let (dir, disk) = (TempDir::new().unwrap(), Arc::new(Failing(false.into())));
+    let location = Location { dir: dir.path().into(), disk: disk.clone() };
+    let mut forest = Forest::create(location, feed(), Retention::FOR_EVER).unwrap();
+    forest.archive().sync_imported().unwrap();
+    disk.0.store(true, Relaxed);
+    grow(&mut forest, 1, 1);
+    let (doubtful, _) = forest.archive().place(trades(0)).unwrap();
+    assert!(!forest.flusher().has_synced(0..1));
+    disk.0.store(false, Relaxed);
+    grow(&mut forest, 1, 1);
+    assert!(forest.flusher().has_synced(0..2));
+    assert_ne!(forest.archive().place(trades(0)).unwrap().0, doubtful);
 }
 
 #[test]
@@ -374,7 +382,7 @@ fn a_fetched_file_that_a_power_cut_tore_is_missing_after_the_restart() {
 }
 
 #[test]
-fn a_checkpoint_with_a_bad_sector_counts_as_absent() {
+fn a_checkpoint_with_a_bad_sector_counts_as_absent_except_at_a_witness() {
     struct BadSector;
     impl Disk for BadSector {
         fn read(&self, path: &Path, bytes: &mut Vec<u8>) -> io::Result<()> {
@@ -385,152 +393,88 @@ fn a_checkpoint_with_a_bad_sector_counts_as_absent() {
     let dir = TempDir::new().unwrap();
     grow(&mut Forest::create(&dir, feed(), Retention::FOR_EVER).unwrap(), 1, 3);
     let location = Location { dir: dir.path().into(), disk: Arc::new(BadSector) };
+    assert!(Forest::open_strictly(location.clone(), feed(), Retention::FOR_EVER).is_err());
     assert!(Forest::open(location, feed(), Retention::FOR_EVER).unwrap().is_none());
 }
 
-#[test]
-fn what_the_archive_lacks_outlasts_a_restart_and_is_shared_and_goes_only_for_room_or_with_the_archive() {
-    for is_removed in [false, true] {
-        let (dirs, disk) = ([(); 2].map(|()| TempDir::new().unwrap()), Arc::<Filling>::default());
-        let location = |at: usize| Location { dir: dirs[at].path().into(), disk: disk.clone() };
-        let [mut forest, mut other] = [0, 1].map(|at| Forest::create(location(at), feed(), SHORT).unwrap());
-        grow(&mut forest, 3, 1);
-        forest.archive().keep_for("archive:1", &[Kind::Trades.run(2..1000)].into()).unwrap();
-        grow(&mut forest, 5, 1);
-        drop(forest);
-        Archive::expire_stored(location(0), feed(), SHORT).unwrap();
-        let mut forest = Forest::open(location(0), feed(), SHORT).unwrap().unwrap();
-        other.archive().keep_as([&forest.archive().keeping()[..]]).unwrap();
-        grow(&mut other, 8, 1);
-        assert_eq!([&forest, &other].map(oldest_trades), [2, 2]);
-        forest.archive().stop_keeping_for(|address| is_removed && address == "archive:1").unwrap();
-        disk.0.store(!is_removed, Relaxed);
-        grow(&mut forest, 1, 1);
-        assert_eq!(oldest_trades(&forest), 6);
-    }
+fn keep(forest: &Forest, page: u64, owed: u64) {
+    forest.archive().keep(&forest.view(), Kept { page, owed });
 }
 
 #[test]
-fn what_the_archive_lacks_is_wanted_after_a_jump_until_the_feed_has_moved() {
+fn nothing_goes_before_it_is_kept_elsewhere_whatever_the_disk_or_the_limit() {
+    let (dir, disk) = (TempDir::new().unwrap(), Arc::<Filling>::default());
+    let location = Location { dir: dir.path().into(), disk: disk.clone() };
+    let mut forest = bound(location.clone(), SHORT);
+    forest.archive().limit_sparing(0);
+    grow(&mut forest, 8, 1);
+    assert_eq!(oldest_trades(&forest), 0, "it has not been told");
+    keep(&forest, 2, 2);
+    disk.0.store(true, Relaxed);
+    grow(&mut forest, 2, 1);
+    assert_eq!(oldest_trades(&forest), 2);
+    keep(&forest, 4, 4);
+    assert_eq!(oldest_trades(&forest), 4, "it needs no room and no new page");
+    keep(&forest, 10, 10);
+    assert_eq!(oldest_trades(&forest), 7, "the retention still holds");
+}
+
+#[test]
+fn a_restart_obeys_the_stored_number_and_takes_a_damaged_one_for_zero() {
+    let dir = TempDir::new().unwrap();
+    let mut forest = bound((&dir).into(), Retention::FOR_EVER);
+    grow(&mut forest, 9, 1);
+    keep(&forest, 2, 2);
+    drop(forest);
+    let (record, restarted) = (dir.path().join("kept"), || {
+        Archive::bind(&(&dir).into()).unwrap();
+        Archive::expire_stored((&dir).into(), feed(), SHORT).unwrap();
+        oldest_trades(&Forest::open(&dir, feed(), SHORT).unwrap().unwrap())
+    });
+    let sound = fs::read(&record).unwrap();
+    fs::write(&record, "rot").unwrap();
+    assert_eq!(restarted(), 0);
+    // As in a folder of release 0.5.0.
+    fs::remove_file(&record).unwrap();
+    assert_eq!(restarted(), 0);
+    fs::write(&record, sound).unwrap();
+    assert_eq!(restarted(), 2);
+}
+
+#[test]
+fn a_new_disk_wants_all_that_is_owed() {
     let dirs = [(); 2].map(|()| TempDir::new().unwrap());
-    let [mut restored, mut relay] = dirs.each_ref().map(|dir| Forest::create(dir, feed(), SHORT).unwrap());
-    grow(&mut restored, 3, 1);
-    grow(&mut relay, 12, 1);
-    let tell = |forest: &Forest| {
-        forest.archive().keep_for("archive:1", &[Kind::Trades.run(4..1000)].into()).unwrap();
-        forest.archive().oldest(Kind::Trades)
-    };
-    tell(&restored);
-    restored.jump(&relay.view().checkpoint().unwrap(), &mut Keyring::new(feed(), 0)).unwrap();
-    assert_eq!(tell(&restored), 4);
-    grow(&mut restored, 1, 1);
-    assert_eq!(tell(&restored), 10, "a gap stops expiry");
-}
-
-#[test]
-fn and_after_a_restart_that_repeats_the_jump() {
-    let dirs = [(); 2].map(|()| TempDir::new().unwrap());
-    let [mut restored, mut relay] = dirs.each_ref().map(|dir| Forest::create(dir, feed(), SHORT).unwrap());
-    grow(&mut restored, 3, 1);
-    grow(&mut relay, 12, 1);
-    let [snapshot, newest] = [&restored, &relay].map(|it| it.view().checkpoint().unwrap());
-    let keyring = &mut Keyring::new(feed(), 0);
-    restored.archive().keep_for("archive:1", &[Kind::Trades.run(4..1000)].into()).unwrap();
-    restored.jump(&newest, keyring).unwrap();
-    drop(restored);
-    let mut restored = Forest::restore(&dirs[0], SHORT, &snapshot, keyring).unwrap();
-    restored.jump(&newest, keyring).unwrap();
-    assert!(restored.archive().oldest(Kind::Trades) <= 4);
-}
-
-#[test]
-fn a_new_witness_wants_all_from_where_the_archive_is_behind() {
-    let dirs = [(); 3].map(|()| TempDir::new().unwrap());
     let mut member = Forest::create(&dirs[0], feed(), Retention::FOR_EVER).unwrap();
-    let tell = |forest: &Forest, first| {
-        forest.archive().keep_for("archive:1", &[Kind::Trades.run(first..1000)].into()).unwrap();
-        forest.archive().archive_behind_from()
-    };
-    grow(&mut member, 9, 1);
-    assert_eq!(tell(&member, 0), Some(9), "a new archive makes witnesses fetch all history");
-    grow(&mut member, 10, 1);
-    assert_eq!(tell(&member, 17), Some(17));
-    grow(&mut member, 18, 1);
-    assert_eq!(tell(&member, 17), Some(17), "it goes on calling while its disk is full");
-    drop(member);
-    let member = Forest::open(&dirs[0], feed(), Retention::FOR_EVER).unwrap().unwrap();
-    let (checkpoint, keyring) = (member.view().checkpoint().unwrap(), &mut Keyring::new(feed(), 0));
-    let mut witness = Forest::restore(&dirs[1], SHORT, &checkpoint, keyring).unwrap();
-    grow(&mut witness, 1, 1);
-    let oldest_after = |behind| {
-        witness.archive().want_from(behind);
-        witness.archive().oldest(Kind::Trades)
-    };
-    assert_eq!(oldest_after(None), 35);
-    assert_eq!(oldest_after(member.archive().archive_behind_from()), 16);
-    assert_eq!(oldest_after(Some(0)), 16, "a member that was away makes it fetch more");
-    let mut away = Forest::create(&dirs[2], feed(), Retention::FOR_EVER).unwrap();
-    grow(&mut away, 17, 1);
-    tell(&away, 17);
-    away.jump(&checkpoint, keyring).unwrap();
-    assert_eq!(tell(&away, 17), Some(17), "it passes over the files that it has yet to fetch");
-    assert_eq!(oldest_after(tell(&member, 36)), 35);
-}
-
-/// See `journal/bugs/witness-deletes-what-the-archive-lacks.md`.
-#[test]
-#[should_panic(expected = "a new witness would not fetch those pages")]
-fn known_issue_a_member_with_a_new_disk_knows_from_where_the_archive_is_behind() {
-    let dirs = [(); 2].map(|()| TempDir::new().unwrap());
-    let [mut old, mut new] = dirs.each_ref().map(|dir| Forest::create(dir, feed(), SHORT).unwrap());
-    let lacked = [Kind::Trades.run(2..1000)].into();
-    grow(&mut old, 2, 1);
-    old.archive().keep_for("archive:1", &lacked).unwrap();
-    new.archive().keep_as([&old.archive().keeping()[..]]).unwrap();
-    grow(&mut new, 8, 1);
-    new.archive().keep_for("archive:1", &lacked).unwrap();
-    assert_eq!((old.archive().archive_behind_from(), oldest_trades(&new)), (Some(2), 2));
-    assert_eq!(new.archive().archive_behind_from(), Some(2), "a new witness would not fetch those pages");
+    grow(&mut member, 12, 1);
+    let mut new = bound((&dirs[1]).into(), SHORT);
+    new.jump(&member.view().checkpoint().unwrap(), &mut Keyring::new(feed(), 0)).unwrap();
+    let (view, losses) = (new.view(), new.archive().losses());
+    let first_wanted = || new.archive().missing(&view).into_iter().rfind(|id| id.kind == Kind::Trades);
+    assert_eq!(first_wanted(), Some(trades(9)));
+    keep(&new, 0, 4);
+    assert_eq!((first_wanted(), new.archive().oldest_owed(&view, Kind::Trades)), (Some(trades(4)), 4));
+    assert!(new.archive().losses() > losses, "the filler must look again");
 }
 
 #[test]
-fn what_the_archive_lacks_outlasts_the_members_that_it_told_until_it_calls_or_is_removed() {
-    for is_removed in [false, true] {
-        let dirs = [(); 3].map(|()| TempDir::new().unwrap());
-        let [mut told, mut second, mut third] =
-            dirs.each_ref().map(|dir| Forest::create(dir, feed(), SHORT).unwrap());
-        let hear = |forest: &Forest, other: Option<&Forest>| {
-            forest.archive().keep_as(other.map(|it| it.archive().keeping()).as_deref()).unwrap();
-            forest.archive().stop_keeping_for(|_| false).unwrap();
-        };
-        grow(&mut told, 3, 1);
-        told.archive().keep_for("archive:1", &[Kind::Trades.run(2..1000)].into()).unwrap();
-        hear(&second, Some(&told));
-        hear(&second, None);
-        grow(&mut second, 8, 1);
-        drop(second);
-        let second = Forest::open(&dirs[1], feed(), SHORT).unwrap().unwrap();
-        hear(&third, Some(&second));
-        hear(&third, None);
-        grow(&mut third, 8, 1);
-        assert_eq!([&second, &third].map(oldest_trades), [2, 2]);
-        if is_removed {
-            third.archive().stop_keeping_for(|address| address == "archive:1").unwrap();
-            drop(third);
-            third = Forest::open(&dirs[2], feed(), SHORT).unwrap().unwrap();
-        } else {
-            hear(&second, Some(&third));
-            second.archive().keep_for("archive:1", &[Kind::Trades.run(8..1000)].into()).unwrap();
-            hear(&third, Some(&second));
+fn a_full_disk_is_foreseen_once_history_outlasts_its_retention() {
+    struct Small;
+    impl Disk for Small {
+        fn free_bytes(&self, _: &Path) -> io::Result<u64> {
+            Ok(RESERVE_BYTES + (64 << 10))
         }
-        grow(&mut third, 1, 1);
-        assert_eq!(oldest_trades(&third), 6);
     }
+    let dir = TempDir::new().unwrap();
+    let mut forest = bound(Location { dir: dir.path().into(), disk: Arc::new(Small) }, SHORT);
+    grow(&mut forest, 24, 1);
+    let warning = forest.archive().room_warning().unwrap();
+    assert!(warning.contains("within a day") && warning.contains("tickproof backup"), "{warning}");
+    keep(&forest, 24, 24);
+    assert_eq!((forest.archive().time_to_full(), forest.archive().room_warning()), (None, None));
 }
 
 #[test]
-#[should_panic(expected = "its files pass for ones that it never had")]
-fn known_issue_a_damaged_table_is_reported() {
+fn the_files_of_a_damaged_table_are_not_held() {
     let dir = TempDir::new().unwrap();
     let mut forest = Forest::create(&dir, feed(), Retention::FOR_EVER).unwrap();
     grow(&mut forest, 3, 1);
@@ -538,6 +482,5 @@ fn known_issue_a_damaged_table_is_reported() {
     drop(forest);
     File::options().write(true).open(pack).unwrap().write_all_at(&[0; 512], 0).unwrap();
     let forest = Forest::open(&dir, feed(), Retention::FOR_EVER).unwrap().unwrap();
-    assert!(forest.archive().export(trades(0)).is_err());
-    assert!(!forest.archive().unreadable().is_empty(), "its files pass for ones that it never had");
+    assert_eq!(forest.archive().unheld(&forest.view()), [Kind::Trades.run(0..3)].into());
 }

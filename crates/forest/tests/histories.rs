@@ -107,7 +107,7 @@ fn a_replay_goes_on_past_a_stint_that_the_record_lacks() {
     outdate_record(&dir);
     let mut forest = Forest::create(&dir, feed(), Retention::FOR_EVER).unwrap();
     // Each reads only as far as a crash can leave files after a checkpoint.
-    (0..PAGES).for_each(|_| forest.replay(Default::default()));
+    (0..PAGES).for_each(|_| forest.replay(Default::default()).unwrap());
     assert_eq!(forest.view().end(), Epoch(PAGES * PAGE_EPOCHS));
     assert!(!forest.archive().has_met_foreign());
 }

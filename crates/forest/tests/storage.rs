@@ -458,7 +458,7 @@ fn with_milestones_a_damaged_checkpoint_costs_no_page() {
     drop(forest);
     flip(dir.path(), feed, None, 0.5);
     let mut forest = Forest::open(&dir, feed, Retention::FOR_EVER).unwrap().unwrap();
-    forest.replay(Default::default());
+    forest.replay(Default::default()).unwrap();
     assert_eq!(forest.view().end(), Epoch(1040 * PAGE_EPOCHS));
 }
 
@@ -487,7 +487,7 @@ fn a_killed_node_of_a_wide_and_quiet_market_replays_to_its_end_whatever_has_expi
             fs::copy(entry.path(), left.path().join(entry.file_name())).unwrap();
         }
         let mut restarted = Forest::open(&left, feed, retention).unwrap().unwrap();
-        restarted.replay(Default::default());
+        restarted.replay(Default::default()).unwrap();
         assert_eq!(restarted.view().end(), forest.view().end());
     }
 }

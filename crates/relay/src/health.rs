@@ -2,15 +2,12 @@
 
 use std::time::{Duration, SystemTime};
 
-use bytesize::ByteSize;
 use tickproof_forest::{PAGE_EPOCHS, View};
 
 use crate::Config;
 use crate::certificate::Validity;
 use crate::disk::EpochBytes;
 
-/// How far ahead a full disk is foreseen.
-const DISK_NOTICE: Duration = Duration::from_secs(6 * 3600);
 /// A disk is full with less room than two pages and this, which is for a checkpoint.
 const SPARE_BYTES: u64 = 1 << 20;
 /// The longest notice of a certificate's end. A short-lived one gets a sixth of its life, as it is renewed at a third.
@@ -64,20 +61,14 @@ impl Health {
 
     fn judge_disk(&mut self, free: u64, config: &Config, view: &View) {
         let (epoch_bytes, kept) = (EpochBytes::of(view), config.retention());
-        let soon = epoch_bytes.history(view.end().0 + config.epochs_in(DISK_NOTICE), kept) as u64;
-        let soon = soon.min(config.limits.disk_bytes.unwrap_or(u64::MAX));
-        let growth = soon.saturating_sub(view.archive().bytes_on_disk());
-        let advice = if config.is_archive() { "make room" } else { "make room, or lower --max-disk" };
+        let advice = view.archive().room_advice();
         self.disk_is_full = free < SPARE_BYTES + 2 * epoch_bytes.history(PAGE_EPOCHS, kept) as u64;
         if self.disk_is_full {
             self.faults.push(format!("its disk is full: {advice}"));
         } else if let Some(error) = view.archive().write_failure() {
             self.faults.push(format!("it cannot store history: {error}"));
-        } else if free < growth {
-            // Rounded, so that the log does not repeat it with every page.
-            let (hours, needed) = (DISK_NOTICE.as_secs() / 3600, ByteSize(growth.next_power_of_two()));
-            let warning = format!("its disk will fill within {hours} h, as history grows by up to {needed}");
-            self.warnings.push(format!("{warning}: {advice}"));
+        } else {
+            self.warnings.extend(view.archive().room_warning());
         }
     }
 }

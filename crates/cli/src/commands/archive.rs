@@ -3,13 +3,16 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail};
-use tickproof_exchange::check_address;
+use tickproof_core::{Epoch, Feed};
+use tickproof_exchange::{Keeping, check_address};
 use tickproof_feed::wire::endpoint;
+use tickproof_forest::PAGE_EPOCHS;
 
 use crate::exit::{BadInput, bad_input};
 use crate::operator_file::OperatorFile;
+use crate::show::timestamp;
 
-/// Choose the archive: the relay of yours that keeps all history, for restores and for queries of past days
+/// Choose the archive, which is the witness that keeps all history, or let history expire without it
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
@@ -29,10 +32,14 @@ enum Action {
         #[arg(value_name = "HOST:PORT")]
         address: String,
     },
-    /// Do without an archive. A restore then loses the trades that are in no backup and have expired at the relays
-    Decline {
+    /// Let the members and the witnesses delete history that the archive or a backup may lack, once it is past their
+    /// retention. Trades that are nowhere else are then lost. `backup` releases what is safe by itself
+    Release {
         #[command(flatten)]
         operator: OperatorFile,
+        /// Release the history from before this time, such as 2027-01-05T00:00:00Z
+        #[arg(long, value_name = "TIME")]
+        before: jiff::Timestamp,
     },
 }
 
@@ -50,11 +57,25 @@ pub async fn run(args: Args) -> Result<()> {
                 "feed.toml now names the archive: hand it to subscribers, who ask there for old history"
             )?)
         }
-        Action::Decline { operator } => {
-            operator.load()?.decline_archive().await?;
-            Ok(outln!(
-                "feed.toml now names no archive: hand it to subscribers, and stop any archive that runs"
-            )?)
+        Action::Release { operator, before } => {
+            let operator = operator.load()?;
+            let epoch =
+                u64::try_from(before.as_nanosecond()).ok().and_then(|ns| operator.feed().epoch_at(ns));
+            let keeping = operator.release(epoch.unwrap_or_default()).await?;
+            Ok(outln!("{}", describe_kept(&keeping, operator.feed()))?)
+        }
+    }
+}
+
+/// Says what may be deleted.
+pub fn describe_kept(keeping: &Keeping, feed: &Feed) -> String {
+    match keeping.page {
+        0 => "members and witnesses delete nothing until both the archive and a backup hold it".into(),
+        page => {
+            let time = timestamp(feed.start_ns(Epoch(page * PAGE_EPOCHS)));
+            format!(
+                "members and witnesses may delete the history from before {time}, once it is past their retention"
+            )
         }
     }
 }

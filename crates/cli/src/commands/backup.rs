@@ -20,7 +20,7 @@ pub struct Args {
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(Args { operator, to }: Args) -> Result<()> {
     let operator = operator.load()?;
-    let Copied { files, missing, gap, kept_log, fork } = operator.backup(&to).await?;
+    let Copied { files, missing, gap, kept_log, fork, unreleased } = operator.backup(&to).await?;
     let kept = kept_log.map(|kept| {
         format!(
             "\nthe earlier log is now {}, since it may hold trades that no history file does, or be needed to mend a fork",
@@ -35,6 +35,9 @@ pub async fn run(Args { operator, to }: Args) -> Result<()> {
     );
     if !gap.is_empty() {
         errln!("warning: the backup has a gap: no member has {}", gap.describe(operator.feed()));
+    }
+    if let Some(reason) = unreleased {
+        errln!("warning: the members and the witnesses may not delete all that it holds, since {reason}");
     }
     if let Some(reason) = fork {
         bail!("it lacks the trades of another history: {reason}");

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use tickproof_core::secret::hide_address;
-use tickproof_exchange::{Operator, RecoverOptions, Recovered, UnknownAddress, check_relay_address};
+use tickproof_exchange::{Epochs, Operator, RecoverOptions, Recovered, UnknownAddress, check_relay_address};
 
 use crate::exit::bad_input;
 
@@ -29,13 +29,16 @@ pub struct Args {
     /// Make this running relay of yours a witness, in place of those that are given up. Can be given several times
     #[arg(long, value_name = "HOST:PORT")]
     witness: Vec<String>,
+    /// Go on although acknowledged trades of these epochs are lost. The command names them first. Can be given several times
+    #[arg(long, value_name = "FIRST-LAST")]
+    accept_loss: Vec<Epochs>,
     /// The most that one relay may put into the folder `salvage`, which is beside operator.toml
     #[arg(long, value_name = "GIB", default_value_t = (RecoverOptions::default().salvage_bytes >> 30) as u32)]
     salvage_gib: u32,
 }
 
 #[tokio::main(flavor = "current_thread")]
-pub async fn run(Args { operator, without, witness, salvage_gib }: Args) -> Result<()> {
+pub async fn run(Args { operator, without, witness, accept_loss, salvage_gib }: Args) -> Result<()> {
     let (operator, mut seen) = (Operator::load(operator)?, BTreeMap::<String, (Instant, bool)>::new());
     let listed = operator.feed_file()?.relays;
     let without = Vec::from_iter(without.into_iter().map(|address| in_full(address, &listed)));
@@ -54,7 +57,12 @@ pub async fn run(Args { operator, without, witness, salvage_gib }: Args) -> Resu
             }
         }
     };
-    let options = RecoverOptions { without, witnesses: witness, salvage_bytes: u64::from(salvage_gib) << 30 };
+    let options = RecoverOptions {
+        without,
+        witnesses: witness,
+        accept_loss,
+        salvage_bytes: u64::from(salvage_gib) << 30,
+    };
     match operator.recover(&options, waiting).await {
         Ok(Some(recovered)) => report(&operator, &options.without, recovered),
         Ok(None) => Ok(outln!("the exchange signs, so there is nothing to recover")?),

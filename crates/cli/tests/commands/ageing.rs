@@ -111,7 +111,7 @@ fn status_warns_of_a_node_s_small_disk() {
     let launcher = [&unshare[..], &["sh", "-c", script]].concat().into_iter().map(String::from).collect();
     let network =
         Network::with(|spec| (spec.exchange, spec.relays, spec.exchange_launchers) = (1, 0, vec![launcher]));
-    wait_until("status warns", || warnings(network.run(&STATUS)).contains("its disk is filling, with 10"));
+    wait_until("status warns", || warnings(network.run(&STATUS)).contains("its disk is full"));
 }
 
 #[test]

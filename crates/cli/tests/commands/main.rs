@@ -15,6 +15,7 @@ mod exec;
 mod failed_syncs;
 mod faults;
 mod generate;
+mod kept;
 mod keys;
 mod kinds;
 mod known_issues;

@@ -201,7 +201,7 @@ fn a_filling_disk_is_foreseen_and_a_full_one_is_named_to_the_operator_and_to_sub
 fn every_metric_has_help_and_the_alerts_name_only_real_ones() {
     let network = Network::start(1);
     let page = OwnRelay::start(&network, &[]).page("/metrics");
-    monitoring::check_alerts("relay", &page);
+    ["relay", "history"].into_iter().for_each(|rules| monitoring::check_alerts(rules, &page));
 }
 
 #[test]

@@ -399,6 +399,7 @@ impl Session<'_> {
             row = acks.last().map_or(row, |ack| ack.end_row());
             let awaited = self.reading.lock().waits_for_line().zip(self.shared.consensus.trial());
             let held = is_held.then(|| custody::reason(&self.shared.recovery));
+            let held = self.shared.recovery.fullness.reason().map(String::from).or(held);
             let mut update = Update { awaited, held, ..Reply::Acks(acks).into() };
             update.extensions.safe_note = safe_note;
             outgoing.send(&update).await?;

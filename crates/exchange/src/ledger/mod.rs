@@ -1,6 +1,7 @@
 //! The replicated state apart from the trades themselves. It is a pure function of the log.
 
 mod beginnings;
+mod kept;
 mod pending;
 mod places;
 mod records;
@@ -19,10 +20,11 @@ use serde::{Deserialize, Serialize};
 use tickproof_core::{
     Amendment, Delegation, Epoch, Feed, MAX_EDGE_AMENDMENTS, MAX_EPOCH_SYMBOLS, Nonce, Timeline,
 };
-use tickproof_forest::{MAX_NONCE_ROOTS, MAX_TREE_BYTES};
+use tickproof_forest::{Kept, MAX_NONCE_ROOTS, MAX_TREE_BYTES};
 use tickproof_publisher::protocol::Rows;
 use tickproof_publisher::{Ack, Note};
 
+pub use self::kept::Keeping;
 pub(crate) use self::pending::Pending;
 pub(crate) use self::records::{MAX_RECORD_BYTES, RecordsKey};
 pub(crate) use self::repeats::{Opening, Starting};
@@ -146,6 +148,12 @@ pub(crate) struct Ledger {
     /// Of the entries since the first seats.
     #[serde(skip)]
     pub(crate) running_hash: Option<[u8; 32]>,
+    /// Nothing, until a first leader of release 0.6.0 or later has said. See [`Self::keeping`].
+    #[serde(skip)]
+    pub(crate) kept: Option<Keeping>,
+    /// The page at which this node's first snapshot ends.
+    #[serde(skip)]
+    pub(crate) first_page: u64,
 
     last_time_ns: u64,
     members: BTreeSet<NodeId>,
@@ -171,6 +179,7 @@ impl Ledger {
             self.streams.later_fields(),
             (&self.seats, self.first_timeline, self.running_hash),
             &self.sources,
+            &self.kept,
         ))
     }
 
@@ -208,7 +217,10 @@ impl Ledger {
                 postcard::take_from_bytes(added)?;
         }
         if !added.is_empty() {
-            ledger.sources = postcard::from_bytes(added)?;
+            (ledger.sources, added) = postcard::take_from_bytes(added)?;
+        }
+        if !added.is_empty() {
+            ledger.kept = postcard::from_bytes(added)?;
         }
         Ok(ledger)
     }
@@ -259,6 +271,17 @@ impl Ledger {
     pub(crate) fn may_amend(&self, publisher: u64) -> Result<(), String> {
         self.has_amendments.then_some(()).ok_or(NOT_ENABLED)?;
         self.streams.may_amend(publisher)
+    }
+
+    /// What may be deleted. If the log has not said, that is nothing, and only the pages since its snapshot are owed.
+    pub(crate) fn keeping(&self) -> Keeping {
+        self.kept.clone().unwrap_or(Keeping { owed: self.first_page, ..Keeping::default() })
+    }
+
+    pub(crate) fn kept(&self) -> Kept {
+        self.kept
+            .as_ref()
+            .map_or(Kept { page: 0, owed: self.first_page }, |it| Kept { page: it.page, owed: it.owed })
     }
 
     /// Whether the feed waits for `tickproof recover`.

@@ -1,16 +1,15 @@
 //! Copies a running exchange into a folder, and never at the cost of what the folder already holds.
 
 use std::collections::BTreeSet;
+use std::fs;
 use std::future::ready;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
-use std::{fs, io};
 
 use anyhow::{Context, Error, Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use tickproof_core::codec::Encoded;
 use tickproof_core::{Digest, Epoch, Feed, Timeline};
-use tickproof_disk::{Disk, RealDisk};
 use tickproof_feed::{RELAYS_FILE, stored_relays};
 use tickproof_forest::{FileId, Forest, ForestError, Kind, PAGE_EPOCHS, SignedEpoch, View};
 use tokio::time::sleep;
@@ -24,8 +23,8 @@ use crate::holding::{Holder, Holding, seek};
 use crate::operator::Operator;
 use crate::orders::OrderLink;
 use crate::recovery::backup_folder::{
-    GONE_FILE, Gone, LOG_FILE, LOST_AND_FOUND, filed_until, is_intact, keep_for_archive, lock, open_forest,
-    read_log, signing_keys, store, unread_forest, write_log,
+    GONE_FILE, Gone, LOG_FILE, LOST_AND_FOUND, filed_until, is_intact, lock, open_forest, read_log,
+    signing_keys, store, unread_forest, write_log,
 };
 use crate::recovery::salvage::SALVAGE_DIR;
 use crate::replica::checkpoint_in;
@@ -56,6 +55,8 @@ pub struct Copied {
     pub kept_log: Option<PathBuf>,
     /// Why the feed has halted, if a relay holds another history. The backup lacks that one's trades.
     pub fork: Option<String>,
+    /// Why members and witnesses may not yet delete all that it holds.
+    pub unreleased: Option<String>,
 }
 
 /// The signed epochs that a backup holds in its log, and in no history file.
@@ -134,7 +135,8 @@ impl Operator {
             }
         }
         let (relays, mut gone) = (newest_relays(&mut nodes).await?, Gone::default());
-        if let Some(forest) = open_to_extend(dir, &feed, earlier.as_ref(), &copy)? {
+        let forest = open_to_extend(dir, &feed, earlier.as_ref(), &copy)?;
+        if let Some(forest) = &forest {
             let (view, proven_pages) =
                 (forest.view(), filed.map_or(0, |at| at.epoch().next().0 / PAGE_EPOCHS));
             let held = view.archive().files();
@@ -146,18 +148,13 @@ impl Operator {
             let recorded = Gone::read(dir, &feed);
             gone = self.complete(&view, nodes, recorded.as_ref().unwrap_or(&gone), &mut copied).await?;
             recorded.inspect(|earlier| gone.note_losses_since(earlier));
-            // An interrupted run may have left files unsynced.
-            let synced = view.archive().sync_imported().and_then(|()| sync_files(&dir.join(FOREST_DIR)));
-            synced.with_context(|| format!("cannot write in {}", dir.display()))?;
+            view.archive().sync_imported().with_context(|| format!("cannot write in {}", dir.display()))?;
             // An earlier run has proven its trades against their page files, so those stand for them.
             let mut doubtful = held.filter(|id| id.kind == Kind::Page || id.page >= proven_pages);
             ensure!(
                 !view.archive().has_met_foreign() && !doubtful.any(|id| is_contradicted(&view, id)),
                 given_up(dir)
             );
-            if let Ok(feed_file) = self.feed_file() {
-                keep_for_archive(view.archive(), feed_file.archive.as_deref())?;
-            }
             is_covered &= tail.as_ref().is_some_and(|tail| tail.is_filed(&view));
             copied.missing =
                 FileSet::from_iter(view.archive().missing(&view)).without(&gone.expired).without(&gone.gap);
@@ -182,7 +179,12 @@ impl Operator {
             store(&dir.join(RELAYS_FILE), &relays)?;
         }
         gone.write(dir, &feed)?;
-        write_log(dir, &log).map(|()| copied)
+        write_log(dir, &log)?;
+        if let Some(forest) = forest.filter(|_| copied.fork.is_none()) {
+            copied.unreleased =
+                self.release_backed_up(&forest.view()).await.err().map(|error| format!("{error:#}"));
+        }
+        Ok(copied)
     }
 
     /// Whether some relay may hold another history that leads on from the `earlier` log, and not from the `later`. That
@@ -330,11 +332,6 @@ fn fork_in(log: &LogCopy) -> Option<String> {
 fn is_contradicted(view: &View, id: FileId) -> bool {
     let checked = view.archive().export(id).map(|bytes| view.archive().check(view, id, &bytes).map(drop));
     matches!(checked, Ok(Err(ForestError::Rejected(_))))
-}
-
-fn sync_files(dir: &Path) -> io::Result<()> {
-    fs::read_dir(dir)?.try_for_each(|entry| fs::File::open(entry?.path())?.sync_data())?;
-    RealDisk.sync_folder(dir)
 }
 
 impl Holder for OrderLink<'_> {

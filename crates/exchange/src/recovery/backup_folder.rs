@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tickproof_core::codec::Encoded;
 use tickproof_core::{Feed, Keyring};
 use tickproof_disk::{Disk, Lock, Readers, RealDisk};
-use tickproof_forest::{Archive, Checkpoint, Forest, Retention};
+use tickproof_forest::{Checkpoint, Forest, Retention};
 
 use crate::command::Command;
 use crate::consensus::{LogCopy, unwrap, wrap};
@@ -102,12 +102,6 @@ fn spare_log(dir: &Path) -> PathBuf {
 pub(crate) fn write_log(dir: &Path, log: &[u8]) -> Result<()> {
     fs::create_dir_all(dir.join(FOREST_DIR))?;
     [spare_log(dir), dir.join(LOG_FILE)].iter().try_for_each(|path| store(path, log))
-}
-
-/// Records that the feed's archive at `address` may lack any of these files, so that no restored member lets them expire.
-pub(crate) fn keep_for_archive(files: &Archive, address: Option<&str>) -> Result<()> {
-    address.inspect(|address| files.presume_lacked_by(address));
-    files.stop_keeping_for(|_| address.is_none()).context("cannot record the archive's address")
 }
 
 /// The snapshot's signing key, and then each that the log changes to.

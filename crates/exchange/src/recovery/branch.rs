@@ -74,6 +74,7 @@ pub(crate) fn follow_plan(node: &Recovery, plan: Plan) -> Result<Progress> {
     let addresses = relays.all().into_iter().chain(relays.ever_shown().into_keys()).chain(joined);
     Ok(Progress {
         stage: stage(node),
+        is_attested: super::reach::is_attested(relays, |_| true),
         relays: relays.awaited(),
         addresses: BTreeSet::from_iter(addresses.map(|address| endpoint(&address).into())),
     })

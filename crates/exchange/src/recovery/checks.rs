@@ -15,7 +15,7 @@ use crate::recovery::relay_heads::{
 };
 use crate::recovery::state::Recovery;
 use crate::recovery::take_back::is_cut_off;
-use crate::recovery::{lineup, relay_files};
+use crate::recovery::{lineup, reach, relay_files};
 
 /// The pause between two looks at the log.
 const POLL: Duration = Duration::from_millis(20);
@@ -113,6 +113,7 @@ impl<'a> Checks<'a> {
 
 /// Says so unless this node has signed every head that the relays have shown. The leader sees to that (`take_back`).
 async fn lacking_head(node: &Recovery) -> Option<String> {
+    reach::review(node).await;
     for (relay, head) in &node.relays.shown() {
         match compare(node, head).await {
             Finding::Nothing if !is_cut_off(node, head) => {}

@@ -11,9 +11,11 @@ use tickproof_feed::wire::{SignedLineup, endpoint};
 use tickproof_protocol::RelayList;
 use tokio::sync::watch;
 
+use crate::file_set::FileSet;
 use crate::ledger::Witnesses;
 use crate::outlet::Outlet;
 use crate::recovery::plan::Plan;
+use crate::recovery::reach::Reach;
 
 /// Orders heads, across keys too.
 pub(crate) fn rank(head: &Head) -> (u32, Epoch) {
@@ -36,6 +38,7 @@ pub(crate) struct KnownRelays {
     answering: Mutex<BTreeSet<String>>,
     /// Those whose folders were new when they were last heard out.
     new: Mutex<BTreeSet<String>>,
+    pub(crate) reach: Reach,
     /// The newest that a witness has shown. Any other relay's may be the work of a stolen key.
     lineup: Mutex<Option<SignedLineup>>,
 }
@@ -47,8 +50,8 @@ impl KnownRelays {
         first: Witnesses,
         upstreams: Vec<String>,
     ) -> Self {
-        let (plan, shown, parted, answering, new, lineup) = Default::default();
-        Self { outlet, logged, first, upstreams, plan, shown, parted, answering, new, lineup }
+        let (plan, shown, parted, answering, new, reach, lineup) = Default::default();
+        Self { outlet, logged, first, upstreams, plan, shown, parted, answering, new, reach, lineup }
     }
 
     /// The log's witnesses, or those that it is about to name.
@@ -108,6 +111,11 @@ impl KnownRelays {
 
     pub(crate) fn plan(&self) -> Option<Arc<Plan>> {
         self.plan.borrow().clone()
+    }
+
+    /// The files whose loss the plan accepts.
+    pub(crate) fn forgone(&self) -> FileSet {
+        self.plan().map(|plan| plan.forgone.clone()).unwrap_or_default()
     }
 
     pub(crate) fn is_given_up(&self, address: &str) -> bool {
@@ -191,8 +199,11 @@ impl KnownRelays {
         self.shown.lock().clone()
     }
 
-    /// The same without those that are given up.
+    /// The same without those that are given up, or that a recovery [passes over](super::reach).
     pub(crate) fn shown(&self) -> BTreeMap<String, Head> {
-        self.ever_shown().into_iter().filter(|(relay, _)| !self.is_given_up(relay)).collect()
+        let counts = |relay: &String| {
+            !(self.is_given_up(relay) || self.plan().is_some() && self.reach.passes_over(relay))
+        };
+        self.ever_shown().into_iter().filter(|(relay, _)| counts(relay)).collect()
     }
 }

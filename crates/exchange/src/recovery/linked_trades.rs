@@ -7,11 +7,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use anyhow::Result;
-use tickproof_feed::Visit;
 use tickproof_feed::wire::unpacking;
 use tickproof_forest::{FileId, ForestError, Kind, PAGE_EPOCHS, View};
 use tokio::task::spawn_blocking;
 
+use crate::recovery::loss;
 use crate::recovery::state::Recovery;
 
 /// Stores those of the `lacked` trades files that link to a proven epoch. Gives a relay that does not answer.
@@ -51,7 +51,7 @@ async fn take(
     }
     let mut silent = None;
     for relay in relays {
-        let Ok(answer) = async { Visit::start(&node.feed, relay).await?.packed_file(id).await }.await else {
+        let Ok(answer) = loss::packed_file(&node.feed, relay, id, &node.relays.forgone()).await else {
             silent = Some(relay.clone());
             continue;
         };

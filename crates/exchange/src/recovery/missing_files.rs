@@ -46,7 +46,8 @@ pub(crate) enum Answer {
     Stranded(Bytes),
     File(Holding),
     Retention(Option<u64>),
-    Keeping(Bytes),
+    Outages(Bytes),
+    Room(bool),
     Issues(BTreeMap<String, u64>),
 }
 
@@ -60,9 +61,10 @@ pub(crate) async fn answer(shared: &Shared, question: Question) -> Result<Answer
         }
         Question::File(id) => own_holding(outlet, FileId::from_bytes(&id)?).await.map(Answer::File),
         Question::Issues => Ok(Answer::Issues(outlet.server.issues())),
-        Question::Keeping => {
-            Ok(Answer::Keeping(outlet.view().context("starting")?.archive().keeping().into()))
+        Question::Outages => {
+            Ok(Answer::Outages(outlet.view().context("starting")?.archive().outages().into()))
         }
+        Question::Room => crate::kept::has_room(node).await.map(Answer::Room),
         Question::Retention => Ok(Answer::Retention(node.retentions.own_s)),
     }
 }

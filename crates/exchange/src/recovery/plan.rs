@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use tickproof_core::Epoch;
 use tickproof_feed::wire::endpoint;
 
+use crate::file_set::FileSet;
 use crate::member::{Member, NodeId};
 
 /// What the operator's folder knows and a backup may not. A member adds it to its own knowledge.
@@ -21,6 +22,8 @@ pub(crate) struct Plan {
     pub(crate) members: BTreeMap<NodeId, Member>,
     /// The relays and members that are given up, each as `host:port`.
     pub(crate) without: BTreeSet<String>,
+    /// The files whose loss is accepted. A relay that cannot read one is not awaited for it.
+    pub(crate) forgone: FileSet,
 }
 
 impl Plan {
@@ -72,6 +75,8 @@ pub(crate) struct Opening {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Progress {
     pub(crate) stage: Stage,
+    /// Whether the witnesses that it has heard are [enough](super::reach::is_attested).
+    pub(crate) is_attested: bool,
     /// The relays that it waits for, as they are listed.
     pub(crate) relays: BTreeSet<String>,
     /// Every relay and member that it knows of, given up or not, each as `host:port`.

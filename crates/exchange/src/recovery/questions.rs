@@ -10,8 +10,10 @@ pub(crate) enum Question {
     File(Vec<u8>),
     /// Answered by its `retention_s`.
     Retention,
-    /// Answered by why it keeps more than its retention, as `Archive::keeping` gives that.
-    Keeping,
+    /// Answered by its outages, as `Archive::outages` gives them.
+    Outages,
+    /// Answered by whether its disk has more room than the reserve.
+    Room,
     /// Answered by when each relay's newest credentials were issued.
     Issues,
 }

@@ -19,9 +19,10 @@ use crate::admin::{NodeStatus, Order};
 use crate::file_set::FileSet;
 use crate::files::{self, OperatorFile};
 use crate::keys::TimelineKey;
-use crate::ledger::Witnesses;
+use crate::ledger::{Keeping, Witnesses};
 use crate::member::NodeId;
 use crate::operator::Operator;
+use crate::recovery::loss::{self, Epochs, Loss};
 use crate::recovery::plan::{Opening, Plan, Progress, Stage};
 use crate::recovery::relay_heads::HEARING_TIME;
 use crate::recovery::salvage::{SALVAGE_DIR, Salvage, Salvaged};
@@ -42,13 +43,15 @@ pub struct RecoverOptions {
     pub without: Vec<String>,
     /// If there are any, these relays of the operator's take the places of the witnesses that are given up.
     pub witnesses: Vec<String>,
+    /// The epochs whose acknowledged trades may be lost. A recovery that could lose any others ends with a [`Loss`].
+    pub accept_loss: Vec<Epochs>,
     /// The most that one relay may put into `salvage/`.
     pub salvage_bytes: u64,
 }
 
 impl Default for RecoverOptions {
     fn default() -> Self {
-        Self { without: Vec::new(), witnesses: Vec::new(), salvage_bytes: 16 << 30 }
+        Self { without: Vec::new(), witnesses: Vec::new(), accept_loss: Vec::new(), salvage_bytes: 16 << 30 }
     }
 }
 
@@ -85,6 +88,7 @@ struct Run<'a> {
     operator: &'a Operator,
     without: BTreeSet<String>,
     new_witnesses: Vec<String>,
+    accept_loss: Vec<Epochs>,
     salvage: Salvage,
     /// The leader's next epoch in the last round, if it knew of no obstacle then.
     signing_at: Option<u64>,
@@ -105,13 +109,15 @@ impl Operator {
             operator: self,
             without: options.without.iter().map(|address| endpoint(address).into()).collect(),
             new_witnesses: options.witnesses.clone(),
+            accept_loss: options.accept_loss.clone(),
             salvage: Salvage::new(*self.feed(), self.dir().join(SALVAGE_DIR), options.salvage_bytes),
             signing_at: None,
             proposed: BTreeMap::new(),
         };
         loop {
             // Other commands may change the folder meanwhile.
-            let plan = self.plan(run.without.clone())?;
+            let plan =
+                Plan { forgone: loss::accepted_files(&run.accept_loss), ..self.plan(run.without.clone())? };
             let copying = run.salvage.doing.clone();
             let tell = async {
                 loop {
@@ -136,7 +142,7 @@ impl Operator {
                     return Ok(started.map(|recovered| Recovered { revoked, ..recovered }));
                 }
                 Ok(None) => {}
-                Err(error) if error.is::<UnknownAddress>() => return Err(error),
+                Err(error) if error.is::<UnknownAddress>() || error.is::<Loss>() => return Err(error),
                 Err(error) => waiting(&format!("{error:#}")),
             }
             sleep(ROUND_PAUSE).await;
@@ -153,6 +159,7 @@ impl Operator {
             issued_ms: file.issued_ms,
             members: file.members.into_iter().filter(|(id, _)| !file.replaced.contains(id)).collect(),
             without,
+            forgone: FileSet::default(),
         })
     }
 
@@ -213,12 +220,22 @@ impl Run<'_> {
             self.start_timeline(leader, &answers).await?;
         } else if any_is(Stage::Ready) || leader.progress.stage == Stage::Stuck {
             // Before the halt, since relays may delete files once a member trusts its log.
-            self.salvage(&answers).await?;
+            let gap = self.salvage(&answers).await?;
+            let is_unattested =
+                answers.values().any(|it| it.progress.stage == Stage::Ready && !it.progress.is_attested);
+            self.check_loss(leader, &gap, is_unattested.then_some(Epoch(leader.status.next_epoch))).await?;
             self.operator.link(&leader.address).ask::<NodeStatus>(&Order::Halt).await?;
         } else {
             bail!(reasons(&answers));
         }
         Ok(None)
+    }
+
+    /// Fails unless the operator has accepted what would be lost, now or earlier.
+    async fn check_loss(&self, leader: &Answer, gap: &FileSet, unattested: Option<Epoch>) -> Result<()> {
+        let (keeping, _): (Keeping, Witnesses) =
+            self.operator.link(&leader.address).ask(&Order::Keeping).await?;
+        Ok(loss::check(self.operator.feed(), &self.accept_loss, &gap.without(&keeping.gaps), unattested)?)
     }
 
     /// Gives the plan to each member that runs.
@@ -252,14 +269,11 @@ impl Run<'_> {
         let gap =
             inventories.iter().map(|it| it.gap(&inventories)).max_by_key(FileSet::len).unwrap_or_default();
         for answer in answers.values() {
-            let pages = self.operator.link(&answer.address).ask(&Order::LeftPages).await;
-            // Without a gap, nothing is lost with these pages.
-            let pages = if gap.is_empty() { Ok(pages.unwrap_or_default()) } else { pages }
-                .context("a member does not hand over its open page")?;
+            let pages = self.operator.link(&answer.address).ask(&Order::LeftPages).await?;
             self.salvage.keep_left(&answer.address, pages)?;
         }
         let relays = answers.values().flat_map(|it| it.progress.relays.clone()).collect();
-        self.salvage.copy(&gap, &relays).await?;
+        self.salvage.copy(&gap, &relays, &loss::accepted_files(&self.accept_loss)).await?;
         let cut_off = gap.trades_before();
         for (address, inventory) in zip(addresses, &inventories).filter(|_| !cut_off.is_empty()) {
             let mut member = self.operator.link(address);
@@ -289,6 +303,11 @@ impl Run<'_> {
         );
         self.operator.learn_replacements().await?;
         let witnesses = self.witnesses(&status.witnesses)?;
+        self.check_loss(leader, &gap, None).await?;
+        if let Some(last) = gap.pages().last() {
+            let accepted = Keeping { page: 0, owed: last.end, gaps: gap.clone() };
+            link.ask::<NodeStatus>(&Order::Keep(accepted, None)).await?;
+        }
         let TimelineKey { key, replaced, .. } =
             self.operator.timeline_key(&status, opening, given_up.max(closed)).await?;
         let (serial, first) = (key.delegation()?.serial, opening.first);

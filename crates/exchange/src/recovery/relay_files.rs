@@ -12,10 +12,11 @@ use tickproof_forest::{FileId, ForestError, View};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 
+use crate::kept::obeying_view;
 use crate::recovery::newest_page::{FETCH_TIME, in_turn};
 use crate::recovery::relay_heads::how_to_give_up;
 use crate::recovery::state::Recovery;
-use crate::recovery::{linked_trades, rebuild_pages, stale_relays};
+use crate::recovery::{linked_trades, loss, rebuild_pages};
 
 /// The pause between two counts of the missing files.
 const POLL: Duration = Duration::from_millis(50);
@@ -30,7 +31,7 @@ pub(crate) const ASKED_AT_ONCE: usize = 8;
 /// the files.
 pub(crate) async fn lacking(node: &Recovery, relays: &BTreeSet<String>) -> Result<Option<String>> {
     const FETCHING: &str = "fetching the history that relays hold, before it can expire there";
-    let view = node.outlet.view().context("this node serves without any history")?;
+    let view = obeying_view(node).await?;
     let missing = || {
         let view = view.clone();
         spawn_blocking(move || BTreeSet::from_iter(view.archive().missing(&view)))
@@ -48,13 +49,12 @@ pub(crate) async fn lacking(node: &Recovery, relays: &BTreeSet<String>) -> Resul
         if holder.is_none() && missing().await? == lacked {
             rebuild_pages::run(node, &view, &lacked).await?;
         }
-        if holder.is_none() && missing().await? == lacked {
-            holder = stale_relays::run(node, relays, &view, &lacked).await?;
-        }
         if let Some(relay) = holder {
             return Ok(Some(format!(
-                "{FETCHING}. Relay {relay} has neither handed over nor denied some of it. If that lasts, {}",
-                how_to_give_up(&relay)
+                "{FETCHING}. Relay {relay} has neither handed over nor denied some of it, and its log says if its disk fails. \
+                 If that lasts, {}, or what it cannot read with `{}`",
+                how_to_give_up(&relay),
+                loss::flags(&loss::epochs_of(&lacked.into_iter().collect()))
             )));
         }
     }
@@ -109,7 +109,7 @@ async fn has_none(node: &Recovery, relay: &str, view: &Arc<View>, files: &[FileI
         if Instant::now() > *checking_until.get_or_insert(Instant::now() + FETCH_TIME) {
             return Ok(false);
         }
-        if let Some(packed) = Visit::start(&node.feed, relay).await?.packed_file(id).await? {
+        if let Some(packed) = loss::packed_file(&node.feed, relay, id, &node.relays.forgone()).await? {
             let view = view.clone();
             let check = move || {
                 view.archive().vet(&view, id, unpacking(&packed)?)?;

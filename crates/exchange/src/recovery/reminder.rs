@@ -26,14 +26,12 @@ impl From<Place> for EntryId {
 pub(crate) struct Reminder {
     /// A committed entry since the last replacement, and the members there.
     lineup: Option<(EntryId, BTreeMap<NodeId, Member>)>,
-    /// The archive's address.
-    archive: Option<String>,
 }
 
 impl Operator {
     pub(crate) fn reminder(&self) -> Result<Reminder> {
         let file: OperatorFile = files::read_toml(&self.path)?;
-        Ok(Reminder { lineup: file.members_at.zip(Some(file.members)), archive: self.feed_file()?.archive })
+        Ok(Reminder { lineup: file.members_at.zip(Some(file.members)) })
     }
 }
 
@@ -43,9 +41,6 @@ impl Reminder {
             && node.agreement.doubt.is_own()
         {
             node.consensus.note_lineup(LineupSource::Operator, Place { term, leader, index }, members);
-        }
-        if let Some((address, view)) = self.archive.zip(node.outlet.view()).filter(|_| !node.is_signing()) {
-            view.archive().presume_lacked_by(&address);
         }
     }
 }

@@ -28,28 +28,28 @@ pub(crate) struct Retentions {
     pub(crate) own_s: Option<u64>,
     /// What each other member has last said.
     said_s: Mutex<BTreeMap<NodeId, u64>>,
-    /// Why each keeps more than that, unless it is silent or its retention is longer than this node's.
-    keeping: Mutex<BTreeMap<NodeId, Option<Bytes>>>,
+    /// The outages of each, unless it is silent or its retention is longer than this node's.
+    outages: Mutex<BTreeMap<NodeId, Option<Bytes>>>,
 }
 
 impl Retentions {
     pub(crate) fn new(own_s: Option<u64>) -> Self {
-        Self { own_s, said_s: Mutex::default(), keeping: Mutex::default() }
+        Self { own_s, said_s: Mutex::default(), outages: Mutex::default() }
     }
 
     /// Asks the members for ever, unless none can keep more than this node.
     pub(crate) async fn learn(&self, dialer: &Dialer, members: watch::Receiver<Members>) {
         let keep_asking = |mut peer: Peer| async move {
             loop {
-                let (said_s, mut keeping) =
+                let (said_s, mut outages) =
                     (peer.call::<Option<u64>>(&Question::Retention, GREETING_TIME).await, None);
                 if let Ok(said_s) = said_s {
                     self.said_s.lock().insert(peer.id, said_s.unwrap_or(FOR_EVER));
                     if said_s.is_some() && said_s <= self.own_s {
-                        keeping = peer.call(&Question::Keeping, GREETING_TIME).await.ok();
+                        outages = peer.call(&Question::Outages, GREETING_TIME).await.ok();
                     }
                 }
-                self.keeping.lock().insert(peer.id, keeping);
+                self.outages.lock().insert(peer.id, outages);
                 sleep(ASK_EVERY).await;
             }
         };
@@ -63,9 +63,11 @@ impl Retentions {
         self.said_s.lock().clone()
     }
 
-    /// Has the archive keep and fetch what the other members keep beyond their retentions.
+    /// Has the archive keep and fetch what the other members keep for outages.
     pub(crate) fn apply(&self, archive: &Archive) {
-        if let Err(error) = archive.keep_as(self.keeping.lock().values().flatten().map(|it| &it[..])) {
+        if let Err(error) =
+            self.outages.lock().values().flatten().try_for_each(|it| archive.merge_outages(it))
+        {
             tracing::warn!(%error, "cannot read what another member keeps");
         }
     }
@@ -82,8 +84,6 @@ impl Retentions {
 pub(crate) async fn keep_alike(node: &Recovery) {
     loop {
         if let Some(view) = node.outlet.view() {
-            let members = node.consensus.members();
-            node.retentions.keeping.lock().retain(|id, _| members.borrow().addresses.contains_key(id));
             node.retentions.apply(view.archive());
         }
         sleep(ASK_EVERY).await;

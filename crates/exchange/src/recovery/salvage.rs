@@ -1,7 +1,7 @@
 //! Copies the trades that relays hold from within a gap into the operator's folder.
 //!
 //! No head of the present history proves them. They bear a signature, but so would those of a history that was given up,
-//! or of a stolen key. So members take [only some](super::stale_relays), and every distinct version is kept for a person to judge.
+//! or of a stolen key. So members take none, and every distinct version is kept for a person to judge.
 //! What the members have taken from before a gap is copied too, since no query may be able to prove it.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -26,6 +26,7 @@ use tokio::task::spawn_blocking;
 use crate::consensus::{unwrap, wrap};
 use crate::file_set::FileSet;
 use crate::holding::{Holder, Holding};
+use crate::recovery::loss;
 use crate::recovery::relay_files::ASKED_AT_ONCE;
 use crate::recovery::state::Recovery;
 
@@ -84,7 +85,13 @@ impl Salvage {
     }
 
     /// Fails unless each relay has handed over or denied each trades file of the gap. A later call goes on from there.
-    pub(crate) async fn copy(&mut self, gap: &FileSet, relays: &BTreeSet<String>) -> Result<()> {
+    /// A relay that cannot read one of the `forgone` files is not awaited for it.
+    pub(crate) async fn copy(
+        &mut self,
+        gap: &FileSet,
+        relays: &BTreeSet<String>,
+        forgone: &FileSet,
+    ) -> Result<()> {
         let accounts =
             relays.iter().map(|relay| (relay.clone(), self.accounts.remove(relay).unwrap_or_default()));
         let (accounts, this) = (Vec::from_iter(accounts), &*self);
@@ -94,7 +101,7 @@ impl Salvage {
                 this.dir.display()
             );
             this.doing.lock().insert(doing.clone());
-            let outcome = this.copy_from(&relay, gap, &mut account).await;
+            let outcome = this.copy_from(&relay, gap, forgone, &mut account).await;
             this.doing.lock().remove(&doing);
             ((relay, account), outcome.context(doing))
         };
@@ -104,7 +111,13 @@ impl Salvage {
         outcomes.into_iter().collect()
     }
 
-    async fn copy_from(&self, relay: &str, gap: &FileSet, account: &mut Account) -> Result<()> {
+    async fn copy_from(
+        &self,
+        relay: &str,
+        gap: &FileSet,
+        forgone: &FileSet,
+        account: &mut Account,
+    ) -> Result<()> {
         let wanted =
             Vec::from_iter(gap.without(&account.settled).newest_first().filter(|id| id.kind == Kind::Trades));
         let (feed, mut rest) = (self.feed, &wanted[..]);
@@ -116,7 +129,7 @@ impl Salvage {
                 account.bytes <= self.most_bytes,
                 "it has more than one relay may send; raise --salvage-gib"
             );
-            let settled = match Visit::start(&feed, relay).await?.packed_file(id).await? {
+            let settled = match loss::packed_file(&feed, relay, id, forgone).await? {
                 Some(packed) => {
                     let open = move || SignedEpoch::in_trades_file(&feed, unpacking(&packed).ok()?).ok();
                     account.bytes +=
@@ -234,12 +247,21 @@ fn write(dir: &Path, path: &Path, bytes: &[u8]) -> std::io::Result<()> {
 pub fn salvaged_trades(feed: &Feed, contents: &[u8]) -> Result<(Vec<Trade>, Vec<Amendment>)> {
     let epochs: Vec<Bytes> =
         unwrap(&feed.id.0, contents)?.context("it is damaged, or another kind of file")?;
-    let (mut keyring, mut trades, mut amendments) = (Keyring::new(*feed, 0), Vec::new(), Vec::new());
-    for epoch in epochs {
-        let epoch = SignedEpoch::from_bytes(&epoch)?;
+    let mut keyring = Keyring::new(*feed, 0);
+    let open = |epoch: &Bytes| {
+        let epoch = SignedEpoch::from_bytes(epoch)?;
         epoch.check(&mut keyring)?;
-        trades.extend(epoch.body.trades(feed, epoch.epoch()));
-        amendments.extend(epoch.body.amendments());
-    }
-    Ok((trades, amendments))
+        Ok(Arc::new(epoch))
+    };
+    Ok(contents_of(feed, &epochs.iter().map(open).collect::<Result<Vec<_>>>()?))
+}
+
+/// The same for a history file of trades.
+pub fn filed_trades(feed: &Feed, contents: &[u8]) -> Result<(Vec<Trade>, Vec<Amendment>)> {
+    Ok(contents_of(feed, &SignedEpoch::in_trades_file(feed, contents)?))
+}
+
+fn contents_of(feed: &Feed, epochs: &[Arc<SignedEpoch>]) -> (Vec<Trade>, Vec<Amendment>) {
+    let trades = epochs.iter().flat_map(|epoch| epoch.body.trades(feed, epoch.epoch()));
+    (trades.collect(), epochs.iter().flat_map(|epoch| epoch.body.amendments()).collect())
 }

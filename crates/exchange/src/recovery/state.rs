@@ -12,6 +12,7 @@ use crate::agreement::Agreement;
 use crate::consensus::Consensus;
 use crate::custody::Custody;
 use crate::file_set::FileSet;
+use crate::kept::Fullness;
 use crate::ledger::Ledger;
 use crate::outlet::Outlet;
 use crate::peer::Dialer;
@@ -46,6 +47,7 @@ pub(crate) struct Recovery {
     pub(crate) missing_witnesses: Mutex<Vec<String>>,
     /// Whether this node is in doubt, and lacks only the halt in the log.
     pub(crate) is_ready: AtomicBool,
+    pub(crate) fullness: Fullness,
     /// Held while a page from a relay is unpacked.
     pub(crate) unpacking: Arc<tokio::sync::Mutex<()>>,
     /// Held by the leader while it takes history back or starts a timeline. Each would spoil what the other proposes.

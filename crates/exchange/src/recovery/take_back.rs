@@ -20,9 +20,9 @@ use crate::command::Command;
 use crate::consensus::Term;
 use crate::recovery::known_relays::rank;
 use crate::recovery::newest_page::{self, NewestPage};
-use crate::recovery::relay_files;
 use crate::recovery::relay_heads::{Finding, compare, of_fork, of_lacking, of_silence};
 use crate::recovery::state::Recovery;
+use crate::recovery::{reach, relay_files};
 
 /// How long one relay is asked for its newest page before the next is too.
 const HEAD_START: Duration = Duration::from_millis(500);
@@ -36,6 +36,7 @@ pub(crate) async fn take_back(node: &Recovery, term: Term, heard: &BTreeSet<Stri
     let recorded = node.ledger.lock().recorded.end;
     node.outlet.signed().wait_for(|signed| *signed >= recorded).await?;
     node.agreement.built(open).await;
+    reach::review(node).await;
     let (shown, mut ahead, mut unrecorded) = (node.relays.shown(), Vec::new(), Vec::new());
     for (relay, head) in &shown {
         match compare(node, head).await {

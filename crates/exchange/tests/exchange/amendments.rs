@@ -277,6 +277,7 @@ fn an_expired_trade_is_refused_and_its_earlier_amendment_is_still_a_repeat() {
     cluster.stop(0);
     std::fs::write(&path, format!("retention_s = 2\n{}", std::fs::read_to_string(&path).unwrap())).unwrap();
     cluster.restart(0);
+    cluster.keep_releasing();
     let refusal = eventually("the trade expires", || {
         cluster.runtime.block_on(check_amendments(&file, &timed(&cluster.judge, &[bust(2)]))).err()
     });

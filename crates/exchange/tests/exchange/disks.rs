@@ -426,8 +426,9 @@ fn a_node_that_cannot_open_its_history_names_the_cause() {
     }
     let cluster = Cluster::init(1, Vec::new());
     let forest = cluster.data_dir(0).join("forest");
-    fs::remove_dir_all(&forest).unwrap();
-    fs::write(forest, "not a folder").unwrap();
+    // Not even root can open a link to itself.
+    std::os::unix::fs::symlink("lineage", forest.join("lineage.loop")).unwrap();
+    fs::rename(forest.join("lineage.loop"), forest.join("lineage")).unwrap();
     let slow = SlowToFree;
     let options = Options { on_view: Box::new(move |_| _ = &slow), ..Options::default() };
     let error = cluster.runtime.block_on(async {

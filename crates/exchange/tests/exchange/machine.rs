@@ -8,7 +8,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
 use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
@@ -141,6 +141,8 @@ pub struct Machine {
     /// How late the answers are on connections that it opens. One opened while this is zero never delays them.
     pub answer_delay: Arc<Mutex<Duration>>,
     pub disk: Mutex<Disk>,
+    /// Whether the disk says that it is nearly full, and still takes every write.
+    pub is_down_to_reserve: AtomicBool,
     /// After this many more syncs, not counting the log's, they all fail.
     pub fuse: Mutex<Option<usize>>,
     /// They also all fail from the next sync of a path with this ending on, or if that one passes, from just after it.
@@ -173,6 +175,7 @@ impl Machine {
             clock_offset_ns,
             answer_delay: Arc::default(),
             disk,
+            is_down_to_reserve: false.into(),
             fuse,
             trip,
             hiccup: Mutex::default(),
@@ -283,6 +286,10 @@ impl Host for Machine {
 }
 
 impl tickproof_disk::Disk for Machine {
+    fn free_bytes(&self, _: &Path) -> io::Result<u64> {
+        Ok(if self.is_down_to_reserve.load(Ordering::Relaxed) { 1 << 20 } else { u64::MAX })
+    }
+
     fn read(&self, path: &Path, bytes: &mut Vec<u8>) -> io::Result<()> {
         RealHost.read(path, bytes)?;
         if self.bad_sector.lock().take_if(|bad| bad == path).is_some() {

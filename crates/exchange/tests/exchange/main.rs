@@ -17,6 +17,7 @@ mod floors;
 mod fronted;
 mod gaps;
 mod judge;
+mod kept;
 mod machine;
 mod nonces;
 mod operations;

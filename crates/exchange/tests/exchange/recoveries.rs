@@ -8,7 +8,9 @@ use std::task::Poll;
 
 use parking_lot::Mutex;
 use tickproof_core::Epoch;
-use tickproof_exchange::{DEFAULT_KEY_LIFE, NodeId, RecoverOptions, Recovered, Topology, UnknownAddress};
+use tickproof_exchange::{
+    DEFAULT_KEY_LIFE, Loss, NodeId, RecoverOptions, Recovered, Topology, UnknownAddress,
+};
 use tickproof_feed::Holder;
 use tokio::runtime::{Builder, Runtime};
 use tokio::task::JoinHandle;
@@ -36,7 +38,8 @@ impl Drop for RunningRecovery {
 }
 
 impl Cluster {
-    /// Starts `recover` in the background, in place of any that runs.
+    /// Starts `recover` in the background, in place of any that runs. It accepts any loss that is named to it, which the test
+    /// then judges.
     pub fn recover(&self, without: &[&str]) {
         self.recover_with(without, &[]);
     }
@@ -58,13 +61,29 @@ impl Cluster {
     pub fn recover_with(&self, without: &[&str], witnesses: &[&str]) {
         let [without, witnesses] =
             [without, witnesses].map(|all| all.iter().map(|it| it.to_string()).collect());
-        let (operator, options) =
-            (self.operator(), RecoverOptions { without, witnesses, ..RecoverOptions::default() });
+        self.start_recovery(RecoverOptions { without, witnesses, ..Default::default() }, true);
+    }
+
+    /// It accepts no other loss than the options do.
+    pub fn recover_by(&self, options: RecoverOptions) {
+        self.start_recovery(options, false);
+    }
+
+    fn start_recovery(&self, mut options: RecoverOptions, accepts: bool) {
+        let operator = self.operator();
         let waiting = Arc::<Mutex<String>>::default();
         let said = waiting.clone();
         let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
-        let task =
-            runtime.spawn(async move { operator.recover(&options, |why| *said.lock() = why.into()).await });
+        let task = runtime.spawn(async move {
+            loop {
+                let ended = operator.recover(&options, |why| *said.lock() = why.into()).await;
+                match ended.as_ref().err().and_then(|error| error.downcast_ref::<Loss>()).filter(|_| accepts)
+                {
+                    Some(loss) => options.accept_loss.extend(loss.epochs()),
+                    None => return ended,
+                }
+            }
+        });
         *self.recovery.lock() = Some(RunningRecovery { task, waiting, _runtime: runtime });
     }
 

@@ -38,13 +38,14 @@ pub(super) enum Outcome {
 }
 
 /// What a source has said of a file that it did not give.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Word {
     /// Nothing final.
     Pending,
-    Lacking,
+    /// A member's is final. A relay says that while it still asks the exchange.
+    Missing,
     Expired,
-    /// It is this node itself, or no upstream of it.
+    /// It is this node itself.
     Void,
 }
 
@@ -78,7 +79,7 @@ impl Fetcher {
             }
             self.cross_gap(view, id).await;
         }
-        let may_mend = outcome != Outcome::Filled && view.archive().may_read_soon(id);
+        let may_mend = outcome != Outcome::Filled && view.archive().has_failed_to_read(id);
         let mut outcomes = vec![(id, if may_mend { Outcome::Later } else { outcome })];
         if let Some(index) = small_from.filter(|_| id.kind == Kind::Page) {
             _ = timeout(RUN_TIME, self.fetch_run(view, id, &self.sources[index], &mut outcomes)).await;
@@ -172,7 +173,7 @@ impl Fetcher {
                 Reply::Lacking(lack) => {
                     let word = match lack {
                         Lack::Expired => Word::Expired,
-                        Lack::Missing if is_written => self.weigh_missing(index).await,
+                        Lack::Missing if is_written => Word::Missing,
                         _ => Word::Pending,
                     };
                     words.lock()[index] = word;
@@ -184,11 +185,17 @@ impl Fetcher {
             let outcome = self.store(view, id, source, packed).await?;
             Some((outcome, (is_small && outcome == Outcome::Filled).then_some(index)))
         };
-        let outcome = Source::first_of(sources, attempt).await;
-        let words = words.lock();
-        let keepers =
-            sources.iter().zip(&*words).filter(|(source, word)| !source.spare && **word != Word::Void);
-        outcome.unwrap_or_else(|| (judge(&Vec::from_iter(keepers.map(|(_, word)| *word))), None))
+        if let Some(outcome) = Source::first_of(sources, attempt).await {
+            return outcome;
+        }
+        let words =
+            Vec::from_iter(words.lock().iter().copied().enumerate().filter(|(at, _)| !sources[*at].spare));
+        // Each is asked for its depth once, since two answers may differ.
+        let needs_depths = words.iter().any(|(_, word)| *word == Word::Missing);
+        let place = async |(index, word)| (word, if needs_depths { self.depth(index).await } else { None });
+        let words = join_all(words.into_iter().map(place)).await;
+        let own = node.standing.lock().depth;
+        (judge(&words, own), None)
     }
 
     /// Checks and stores what a source has sent. Nothing comes of a false file.
@@ -204,28 +211,14 @@ impl Fetcher {
         }
     }
 
-    /// What it means that a source calls a file missing. A relay says that while it still asks the exchange. One that is
-    /// no nearer to the exchange may be waiting for this node in turn.
-    async fn weigh_missing(&self, index: usize) -> Word {
+    /// A source's hops from the exchange, if it answers. A member's sources all count as members.
+    async fn depth(&self, index: usize) -> Option<Option<u8>> {
         if self.node.is_member() || self.are_members[index].load(Relaxed) {
-            return Word::Lacking;
+            return Some(Some(0));
         }
-        let depth = self.sources[index].depth(&self.node).await.flatten();
+        let depth = self.sources[index].depth(&self.node).await?;
         self.are_members[index].store(depth == Some(0), Relaxed);
-        let own = self.node.standing.lock().depth;
-        match (depth, own) {
-            (Some(0), _) => Word::Lacking,
-            (Some(depth), Some(own)) if depth >= own => Word::Void,
-            // The two may follow each other, which nothing ends while the feed stands still.
-            (None, None) if self.has_a_way_to_the_exchange().await => Word::Void,
-            _ => Word::Pending,
-        }
-    }
-
-    /// Whether some source whose word counts leads there.
-    async fn has_a_way_to_the_exchange(&self) -> bool {
-        let keepers = self.sources.iter().filter(|source| !source.spare && source.is_linked());
-        join_all(keepers.map(|source| source.depth(&self.node))).await.iter().any(|it| it.flatten().is_some())
+        Some(depth)
     }
 }
 
@@ -237,8 +230,20 @@ fn import(view: &View, id: FileId, packed: &[u8]) -> Result<(), ForestError> {
     view.archive().import(view, id, &bytes)
 }
 
-/// What follows from the words that count.
-fn judge(words: &[Word]) -> Outcome {
+/// What follows from the sources' words and depths, at a node with its `own` depth. A relay that is no nearer to the exchange
+/// may be waiting for this node in turn, so its `Missing` does not count.
+fn judge(words: &[(Word, Option<Option<u8>>)], own: Option<u8>) -> Outcome {
+    let has_a_way = words.iter().any(|(word, depth)| *word != Word::Void && depth.flatten().is_some());
+    let weigh = |&(word, depth): &(Word, Option<Option<u8>>)| match (word, depth, own) {
+        (Word::Void, ..) => None,
+        (Word::Missing, Some(Some(0)), _) => Some(word),
+        (Word::Missing, Some(Some(depth)), Some(own)) if depth >= own => None,
+        // The two may follow each other, which nothing ends while the feed stands still.
+        (Word::Missing, Some(None), None) if has_a_way => None,
+        (Word::Missing, ..) => Some(Word::Pending),
+        _ => Some(word),
+    };
+    let words = Vec::from_iter(words.iter().filter_map(weigh));
     if 2 * words.iter().filter(|word| **word == Word::Expired).count() > words.len() {
         Outcome::Expired
     } else if words.contains(&Word::Pending) {
@@ -246,4 +251,17 @@ fn judge(words: &[Word]) -> Outcome {
     } else {
         Outcome::Lacking
     }
+}
+
+#[test]
+fn a_relay_with_no_depth_takes_a_file_for_gone_only_on_a_final_word() {
+    let depths = [None, Some(None), Some(Some(0)), Some(Some(1))];
+    let said = || {
+        [Word::Pending, Word::Missing, Word::Expired].into_iter().flat_map(|word| depths.map(|it| (word, it)))
+    };
+    for words in said().flat_map(|a| said().map(move |b| vec![a, b]).chain([vec![a]])) {
+        let is_final = |it: &(Word, _)| it.0 == Word::Expired || *it == (Word::Missing, Some(Some(0)));
+        assert!(judge(&words, None) == Outcome::Later || words.iter().any(is_final), "{words:?}");
+    }
+    assert_eq!(judge(&[(Word::Missing, Some(None)), (Word::Missing, Some(Some(0)))], None), Outcome::Lacking);
 }

@@ -5,9 +5,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use bytes::Bytes;
 use tickproof_core::{Epoch, Keyring, Nanos, Rejection, SECOND, SignedHead};
-use tickproof_forest::{Checkpoint, ForestError, PAGE_EPOCHS, SignedEpoch};
+use tickproof_forest::{Checkpoint, ForestError, Kept, PAGE_EPOCHS, SignedEpoch, View};
 use tokio::sync::{Mutex, oneshot};
 use tokio::time::timeout;
 
@@ -16,7 +15,6 @@ use super::motion;
 use super::rebuild::{Job, Jump, Refused};
 use crate::caller::{MAX_DATA_BYTES, Source, decode, read_epochs, report};
 use crate::pace::now;
-use crate::wire::web::Socket;
 use crate::wire::{Fork, KeyedHead, Lack, Reply, Request, Signed};
 
 /// How long a call for epochs may take. Those that it has brought by then count.
@@ -64,6 +62,11 @@ pub(super) async fn jump(
     oldest: Epoch,
     held: Option<SignedHead>,
 ) {
+    let is_stuck = context.node.standing.lock().stuck.is_some();
+    if held.is_some() && !is_stuck && context.node.view().is_some_and(|view| !may_leave(&view)) {
+        context.done.send(Done::Jumped(None)).ok();
+        return;
+    }
     motion::allow(&context, oldest).await;
     // Only the first checkpoint that holds may move the forest.
     let (context, jobs) = (&context, &Mutex::new(jobs));
@@ -82,6 +85,13 @@ pub(super) async fn jump(
     let _ = context.done.send(Done::Jumped(latest));
 }
 
+/// A witness does not jump from epochs that it may have confirmed, and replays all later ones instead. Files are proven from
+/// the newest head backwards, and hold only whole pages. So until it had filled the gap, a recovery could not use them.
+fn may_leave(view: &View) -> bool {
+    let kept = view.archive().kept();
+    kept != Kept::UNKNOWN && view.end().0 <= kept.owed.saturating_mul(PAGE_EPOCHS)
+}
+
 async fn try_jump(
     context: &Context,
     from: usize,
@@ -93,9 +103,6 @@ async fn try_jump(
     if shown == Shown::Nothing {
         return Ok(None);
     }
-    let Some(rest_of_page) = rest_of_page(context, from).await else { return Ok(None) };
-    let rest_of_page =
-        rest_of_page.iter().map(|packed| Signed::unpack(packed).map(Arc::new)).collect::<Result<_, _>>()?;
     let Ok(Reply::Data(packed)) = context.sources[from].call(&context.node, &Request::Checkpoint).await
     else {
         return Ok(None);
@@ -115,7 +122,7 @@ async fn try_jump(
         return Box::pin(try_jump(context, from, jobs, oldest, held)).await;
     }
     let ((done, jumped), jobs) = (oneshot::channel(), jobs.lock().await);
-    let _ = jobs.send(Job::Jump(Jump { checkpoint, rest_of_page, is_given_up: held.is_none() }, done));
+    let _ = jobs.send(Job::Jump(Jump { checkpoint, is_given_up: held.is_none() }, done));
     match jumped.await {
         Ok(Ok(view)) => {
             if let Some(held) = held.filter(|_| shown == Shown::Lost) {
@@ -134,22 +141,6 @@ async fn try_jump(
         }
         _ => Ok(None),
     }
-}
-
-/// What an upstream has of the epochs that finish a witness's open page, still packed. Files hold only whole pages, so the
-/// trades that it has confirmed there would otherwise be in none. Gives `None` if the call fails.
-async fn rest_of_page(context: &Context, from: usize) -> Option<Vec<Bytes>> {
-    let is_own = context.node.standing.lock().synced_end.is_some();
-    let start = context.node.view().map_or(Epoch(0), |view| view.end());
-    let end = Epoch(context.progress.received.load(Relaxed).max(start.0).next_multiple_of(PAGE_EPOCHS));
-    if !is_own || start == end {
-        return Some(Vec::new());
-    }
-    let read = async move |socket: &mut Socket| {
-        let mut epochs = Vec::new();
-        read_epochs(socket, start..end, |_, packed| epochs.push(packed)).await.map(|_| epochs)
-    };
-    context.sources[from].talk(&context.node, read).await.ok()
 }
 
 /// Asks an upstream for the head `held`. A checkpoint's stints show every branch but those of earlier releases.

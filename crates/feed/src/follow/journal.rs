@@ -18,22 +18,34 @@ use tickproof_forest::{FileId, Flusher, Kind, Location, PAGE_EPOCHS, SignedEpoch
 const MAGIC: &[u8] = b"TPJ1";
 
 /// Each file with its page. Release 0.4.0 had two, which it named as those of pages 0 and 1.
-fn files(dir: &Path) -> impl Iterator<Item = (u64, PathBuf)> {
+fn files(dir: &Path) -> io::Result<Vec<(u64, PathBuf)>> {
     let page = |name: &str| name.strip_prefix("open-")?.strip_suffix(".bin")?.split('-').next()?.parse().ok();
-    let entries = fs::read_dir(dir).into_iter().flatten().flatten();
-    entries.filter_map(move |entry| Some((page(entry.file_name().to_str()?)?, entry.path())))
+    let entries = fs::read_dir(dir)?.collect::<io::Result<Vec<_>>>()?;
+    Ok(entries.iter().filter_map(|entry| Some((page(entry.file_name().to_str()?)?, entry.path()))).collect())
+}
+
+/// What follows a file's `magic`. That is nothing if the file is absent, or has other first bytes.
+pub(super) fn read(Location { disk, .. }: &Location, path: &Path, magic: &[u8]) -> io::Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    match disk.read(path, &mut bytes) {
+        Err(error) if error.kind() != io::ErrorKind::NotFound => {
+            Err(io::Error::new(error.kind(), format!("cannot read {}: {error}", path.display())))
+        }
+        _ => Ok(bytes.strip_prefix(magic).unwrap_or_default().to_vec()),
+    }
 }
 
 /// The stored epochs, unchecked.
-pub(super) fn load(dir: &Path) -> BTreeMap<Epoch, Arc<SignedEpoch>> {
+pub(super) fn load(location: &Location) -> io::Result<BTreeMap<Epoch, Arc<SignedEpoch>>> {
     let mut epochs = BTreeMap::new();
-    for bytes in files(dir).flat_map(|(_, path)| fs::read(path)) {
-        let mut reader = Reader::new(bytes.strip_prefix(MAGIC).unwrap_or_default());
+    for (_, path) in files(&location.dir)? {
+        let bytes = read(location, &path, MAGIC)?;
+        let mut reader = Reader::new(&bytes);
         while let Ok(signed) = reader.blob().and_then(SignedEpoch::from_bytes) {
             epochs.insert(signed.epoch(), Arc::new(signed));
         }
     }
-    epochs
+    Ok(epochs)
 }
 
 pub(super) struct Journal {
@@ -54,7 +66,7 @@ impl Journal {
     /// It begins with the page in which the forest ends.
     pub fn new(location: Location, flusher: Option<Flusher>, end: Epoch) -> Self {
         Self {
-            files: files(&location.dir).collect(),
+            files: files(&location.dir).unwrap_or_default(),
             location,
             flusher,
             next: page_start(end),
@@ -110,7 +122,7 @@ impl Journal {
                 Some(flusher) => {
                     let trades = FileId { kind: Kind::Trades, page: old };
                     let is_stored = view.archive().has_durably(trades) && flusher.has_synced(old..old + 1);
-                    let is_spare = old + 1 < page && (is_stored || old < view.archive().oldest(Kind::Trades));
+                    let is_spare = old + 1 < page && (is_stored || view.archive().may_delete(trades));
                     !is_spare && path.metadata().is_ok_and(|file| file.len() > 0)
                 }
             };

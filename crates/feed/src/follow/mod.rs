@@ -6,8 +6,7 @@ mod driver;
 mod errands;
 mod floor;
 mod journal;
-mod keeps;
-mod lacks;
+mod kept;
 mod link;
 mod motion;
 mod rebuild;
@@ -28,7 +27,7 @@ use rebuild::Rebuilder;
 use tail::Tail;
 use tickproof_core::{FeedFile, Keyring, Nonce};
 use tickproof_disk::{Disk, RealDisk};
-use tickproof_forest::{FileId, Forest, ForestError, Location, Retention};
+use tickproof_forest::{FileId, ForestError, Location, Retention};
 use tickproof_ops::{Background, Registry, gauge};
 use tokio::sync::mpsc;
 
@@ -146,7 +145,7 @@ impl Follower {
             limits,
         } = config;
         let (is_archive, location) = (archive_of.is_some(), Location { dir: dir.clone(), disk });
-        let members = archive_of.clone().filter(|_| upstreams.is_empty()).unwrap_or_default();
+        let members = archive_of.filter(|_| upstreams.is_empty()).unwrap_or_default();
         let upstreams = [upstreams, members.clone()].concat();
         let follows_file = upstreams.is_empty();
         let upstreams = if follows_file { file.upstreams.clone() } else { upstreams };
@@ -155,17 +154,15 @@ impl Follower {
         }
         // One that may be chained may have put off deleting when it stopped.
         let at_first = if follows_file { retention } else { Retention::FOR_EVER };
-        let mut forest = Forest::open(location.clone(), file.feed, at_first)
-            .and_then(|opened| opened.map_or_else(|| tail::start_forest(&location, file.feed, at_first), Ok))
-            .map_err(|cause| StartError::Folder { dir: dir.clone(), cause })?;
+        let is_own =
+            is_archive || credentials.as_ref().is_some_and(|it| it.certificate.holder == Holder::Operator);
+        let unusable = |cause: ForestError| StartError::Folder { dir: dir.clone(), cause };
+        let mut forest = tail::open_forest(&location, file.feed, at_first, is_own).map_err(unusable)?;
         forest.archive().defer_deleting(at_first != retention);
         forest.archive().set_retention(retention);
         is_archive.then(|| forest.archive().keep_milestones());
-        let is_own =
-            is_archive || credentials.as_ref().is_some_and(|it| it.certificate.holder == Holder::Operator);
-        // A folder that was a witness's would otherwise keep files for ever.
-        let keeps_for_archive = !is_archive && (is_own || forest.archive().awaited_archive().is_some());
-        let tail = Tail::open(location.clone(), &mut forest, is_own);
+        let tail =
+            Tail::open(location.clone(), &mut forest, is_own).map_err(|error| unusable(error.into()))?;
         let (latest, floor) = (forest.view().latest().cloned(), floor::load(&dir, file.feed));
 
         let server = Server::new(Node::new(&file, &dir, limits, credentials))?;
@@ -190,7 +187,10 @@ impl Follower {
         let on_event = Arc::new(on_event);
         let tell = on_event.clone();
         let filler = Filler::start(node.clone(), history, sources.clone(), move || tell(Event::Filled));
-        let keyring = Keyring::new(file.feed, file.lowest_serial).sharing(Arc::default());
+        // A witness replays all that it has missed, which a key may have signed that has been retired since.
+        let own_serial = latest.as_ref().filter(|_| is_own).map(|latest| latest.delegation.serial);
+        let keyring = Keyring::new(file.feed, own_serial.unwrap_or(u32::MAX).min(file.lowest_serial))
+            .sharing(Arc::default());
         let (latest, floor) = (latest.map(|latest| latest.head), floor.map(|floor| floor.1));
         let receiver = Receiver::new(keyring.clone(), sources.len(), latest, floor, now());
         let context = Arc::new(Context {
@@ -210,13 +210,11 @@ impl Follower {
             }
         }
         history.spawn(successors::keep(context.clone(), dir, members));
-        keeps_for_archive.then(|| history.spawn(keeps::follow(context.clone())));
-        archive_of.map(|members| history.spawn(lacks::tell(context.clone(), members)));
+        is_own.then(|| history.spawn(kept::follow(context.clone())));
         if !follows_file {
             history.spawn(chained::watch(context.clone()));
         }
-        let (rebuilder, jobs) =
-            Rebuilder::start(forest, keyring, context.clone(), is_own.then_some(location))?;
+        let (rebuilder, jobs) = Rebuilder::start(forest, keyring, context.clone())?;
         server
             .live
             .handle()

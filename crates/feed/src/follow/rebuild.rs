@@ -1,17 +1,20 @@
 //! The thread that owns the forest.
 
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
+use std::time::Duration;
 use std::{io, thread};
 
 use tickproof_core::{Epoch, Keyring};
-use tickproof_forest::{Checkpoint, Forest, ForestError, Location, SignedBody, SignedEpoch, View};
+use tickproof_forest::{Checkpoint, Forest, ForestError, SignedBody, SignedEpoch, View};
 use tokio::sync::oneshot;
 
 use super::context::{Context, Done, Event};
 use super::floor;
-use crate::gaps;
 use crate::wire::Fork;
+
+/// The pause between two looks at a disk that takes nothing.
+const CLOGGED_PAUSE: Duration = Duration::from_millis(100);
 
 /// Work for the thread. The receiver's window bounds how much can wait.
 pub(super) enum Job {
@@ -22,8 +25,6 @@ pub(super) enum Job {
 
 pub(super) struct Jump {
     pub checkpoint: Checkpoint,
-    /// The epochs that finish the relay's open page, unchecked.
-    pub rest_of_page: Vec<Arc<SignedEpoch>>,
     /// Whether the relay knows that its last epoch, if it has any, is not of any later timeline.
     pub is_given_up: bool,
 }
@@ -36,7 +37,10 @@ pub(super) enum Refused {
 }
 
 /// Dropping it waits for the thread, which ends with the last sender of jobs.
-pub(super) struct Rebuilder(Option<thread::JoinHandle<()>>);
+pub(super) struct Rebuilder {
+    thread: Option<thread::JoinHandle<()>>,
+    is_dropped: Arc<AtomicBool>,
+}
 
 struct Worker {
     forest: Forest,
@@ -45,8 +49,6 @@ struct Worker {
     /// The end of the last view handed out.
     shown: Epoch,
     disk_failed: bool,
-    /// Its folder, at a relay of the operator's.
-    own_folder: Option<Location>,
 }
 
 impl Rebuilder {
@@ -54,27 +56,37 @@ impl Rebuilder {
         forest: Forest,
         keyring: Keyring,
         context: Arc<Context>,
-        own_folder: Option<Location>,
     ) -> io::Result<(Self, mpsc::Sender<Job>)> {
         let (jobs, queued) = mpsc::channel();
-        let mut worker = Worker { forest, keyring, context, shown: Epoch(0), disk_failed: false, own_folder };
+        let mut worker = Worker { forest, keyring, context, shown: Epoch(0), disk_failed: false };
         // Until then the relay passes for an empty one: it would deny its files, and see none that catching up deletes.
         worker.show(worker.forest.view());
+        let is_dropped = Arc::<AtomicBool>::default();
+        let ends = is_dropped.clone();
         let work = move || {
             while let Some(job) =
                 worker.forest.work_ahead_until(|| queued.try_recv().ok()).or_else(|| queued.recv().ok())
             {
+                while worker.forest.archive().is_clogged() {
+                    if ends.load(Relaxed) {
+                        return;
+                    }
+                    thread::sleep(CLOGGED_PAUSE);
+                }
                 worker.work(job);
             }
         };
         let thread = thread::Builder::new().name("rebuild".into()).spawn(work)?;
-        Ok((Self(Some(thread)), jobs))
+        Ok((Self { thread: Some(thread), is_dropped }, jobs))
     }
 }
 
 impl Drop for Rebuilder {
     fn drop(&mut self) {
-        if let Some(thread) = self.0.take().filter(|thread| thread.thread().id() != thread::current().id()) {
+        self.is_dropped.store(true, Relaxed);
+        if let Some(thread) =
+            self.thread.take().filter(|thread| thread.thread().id() != thread::current().id())
+        {
             let _ = thread.join();
         }
     }
@@ -107,11 +119,7 @@ impl Worker {
         }
     }
 
-    fn jump(
-        &mut self,
-        Jump { checkpoint, rest_of_page, is_given_up }: Jump,
-        is_stuck: bool,
-    ) -> Result<Arc<View>, Refused> {
+    fn jump(&mut self, Jump { checkpoint, is_given_up }: Jump, is_stuck: bool) -> Result<Arc<View>, Refused> {
         // A checkpoint that fails must not retire a key.
         let (own, mut keyring) = (self.forest.view(), self.keyring.clone());
         if checkpoint.epoch() < own.end() && !is_stuck {
@@ -130,28 +138,11 @@ impl Worker {
             }
             self.keep_given_up(branch);
         }
-        if parted.is_none() {
-            self.leave_provable(rest_of_page, checkpoint.epoch());
-        }
         let view = self.forest.jump_to(view, parted);
         (self.keyring, self.context.node.standing.lock().stuck) = (keyring, None);
         self.context.node.meters.checkpoints.add(1);
         self.show(view.clone());
         Ok(view)
-    }
-
-    /// At a relay of the operator's, puts the epochs that it may have confirmed into whole pages, and [keeps](gaps) their proof.
-    fn leave_provable(&mut self, rest_of_page: Vec<Arc<SignedEpoch>>, until: Epoch) {
-        let Some(folder) = &self.own_folder else { return };
-        // The page's key may be retired by now. These epochs are never shown, and the gap's files refute any that are false.
-        let own = self.forest.view();
-        let serial = own.latest().map_or(0, |latest| latest.delegation.serial);
-        let (end, mut keyring) = (own.end(), Keyring::new(*own.feed(), serial));
-        let mut rest = rest_of_page.into_iter().filter(|signed| (end..=until).contains(&signed.epoch()));
-        let followed = rest.try_for_each(|signed| self.forest.follow(signed, &mut keyring).map(drop));
-        if let Err(error) = gaps::keep(folder, &self.forest.view()).map_err(ForestError::from).and(followed) {
-            tracing::warn!(%error, "until the gap is filled, a restore may miss this relay's trades from before it");
-        }
     }
 
     fn keep_given_up(&self, Epoch(from): Epoch) {

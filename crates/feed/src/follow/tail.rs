@@ -3,8 +3,7 @@
 //! The forest stores only whole pages, and only some checkpoints. So the *tail*, which is the newest checkpoint and the
 //! open page, is synced at a clean stop, after a jump and while the feed stands still. The [journal] has the rest.
 
-use std::fs;
-use std::path::Path;
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,7 +12,8 @@ use tickproof_core::codec::{Encoded, Put, Reader};
 use tickproof_core::{Epoch, Feed, Keyring};
 use tickproof_disk::{Readers, replace};
 use tickproof_forest::{
-    Checkpoint, Flusher, Forest, ForestError, Kind, Location, PAGE_EPOCHS, Retention, SignedEpoch, View,
+    Archive, Checkpoint, Flusher, Forest, ForestError, Kind, Location, PAGE_EPOCHS, Retention, SignedEpoch,
+    View,
 };
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
@@ -27,32 +27,52 @@ const FILE: &str = "tail.bin";
 /// The first bytes of that file, which end in its version. Then come the checkpoint, or none, and the epochs.
 const MAGIC: &[u8] = b"TPT1";
 
+const UNREAD: &str = "It may hold the only copy of acknowledged trades. Start again once the disk reads it; or if the \
+    exchange runs, move the folder aside and start with an empty one";
+
 /// The feed stands still once an epoch is this late, which is longer than an election takes.
 const STILL_TIME: Duration = Duration::from_secs(1);
 
-/// Moves the forest on by as much of the stored tail as verifies.
-fn load(dir: &Path, forest: &mut Forest) {
-    let Ok(bytes) = fs::read(dir.join(FILE)) else { return };
-    if let Err(error) = follow(bytes.strip_prefix(MAGIC).unwrap_or_default(), forest) {
-        tracing::warn!(%error, "cannot read all of the open page, which is fetched again");
-    }
+/// The stored tail after its first bytes, or nothing if there is none.
+fn read(location: &Location) -> io::Result<Vec<u8>> {
+    journal::read(location, &location.dir.join(FILE), MAGIC)
 }
 
-/// Starts a forest whose own checkpoint is absent or damaged: at the tail's, or else at the genesis.
-pub(super) fn start_forest(
+/// A relay of the operator's does not start without what it has failed to read, which may be the only copy of confirmed
+/// trades. It would go on from before them, and deny having them. Any other relay fetches that again.
+fn unless_own<T: Default>(is_own: bool, read: io::Result<T>) -> io::Result<T> {
+    read.or_else(|error| {
+        if is_own {
+            return Err(io::Error::new(error.kind(), format!("{error}. {UNREAD}")));
+        }
+        tracing::warn!(%error, "cannot read the newest epochs, which are fetched again");
+        Ok(T::default())
+    })
+}
+
+/// Opens the folder's forest. If its own checkpoint is absent or damaged, it starts at the tail's, or else at the genesis.
+pub(super) fn open_forest(
     location: &Location,
     feed: Feed,
     retention: Retention,
+    is_own: bool,
 ) -> Result<Forest, ForestError> {
-    let bytes = fs::read(location.dir.join(FILE)).unwrap_or_default();
-    let checkpoint =
-        Reader::new(bytes.strip_prefix(MAGIC).unwrap_or_default()).blob().and_then(Checkpoint::from_bytes);
+    let opened = match is_own {
+        true => Archive::bind(location).map(|()| Forest::open_strictly(location.clone(), feed, retention))?,
+        false => Forest::open(location.clone(), feed, retention),
+    };
+    if let Some(forest) = opened? {
+        return Ok(forest);
+    }
+    let tail = unless_own(is_own, read(location))?;
+    let checkpoint = Reader::new(&tail).blob().and_then(Checkpoint::from_bytes);
     match checkpoint.map(|it| Forest::restore(location.clone(), retention, &it, &mut Keyring::new(feed, 0))) {
         Err(_) | Ok(Err(ForestError::Rejected(_))) => Forest::create(location.clone(), feed, retention),
         Ok(started) => started,
     }
 }
 
+/// Moves the forest on by as much of a stored tail as verifies.
 fn follow(bytes: &[u8], forest: &mut Forest) -> Result<(), ForestError> {
     let (reader, keyring) = (&mut Reader::new(bytes), &mut Keyring::new(*forest.view().feed(), 0));
     let checkpoint =
@@ -88,12 +108,16 @@ struct Stored {
 
 impl Tail {
     /// Moves the forest on as far as the folder goes.
-    pub fn open(location: Location, forest: &mut Forest, is_archive: bool) -> Arc<Self> {
-        load(&location.dir, forest);
+    pub fn open(location: Location, forest: &mut Forest, is_own: bool) -> io::Result<Arc<Self>> {
+        let tail = unless_own(is_own, read(&location))?;
+        if let Some(Err(error)) = (!tail.is_empty()).then(|| follow(&tail, forest)) {
+            tracing::warn!(%error, "the open page is damaged, and is fetched again");
+        }
         let stored = Stored { end: forest.view().end(), is_failing: false }.into();
         forest.spare_outages();
-        forest.replay(journal::load(&location.dir));
-        Arc::new(Self { location, flusher: is_archive.then(|| forest.flusher()), stored })
+        let journal = unless_own(is_own, journal::load(&location))?;
+        unless_own(is_own, forest.replay(journal))?;
+        Ok(Arc::new(Self { location, flusher: is_own.then(|| forest.flusher()), stored }))
     }
 
     /// Where the stored tail ends.
@@ -115,7 +139,7 @@ impl Tail {
                     // The forest reports a disk that fails.
                     floor::store(&tail.location.dir, &newest).ok();
                     journal.confirmed_end = view.end();
-                    if !node.standing.lock().is_new {
+                    if !node.standing.lock().is_new && view.archive().has_room() {
                         note_stored(&node, &view, follows_on);
                     }
                 }
@@ -184,7 +208,8 @@ impl Tail {
     }
 }
 
-/// Tells the exchange that `view` is stored, back to the newest file that is absent.
+/// Tells the exchange that `view` is stored, back to the newest file that is absent. The members count that only if it
+/// reaches back to the page that witnesses [owe](tickproof_forest::Kept::owed).
 fn note_stored(node: &Node, view: &View, follows_on: bool) {
     let (Some(latest), filling) = (view.latest(), node.filling.lock().upgrade()) else { return };
     let (mut settled, mut first) = (Epoch(0), Epoch(0));

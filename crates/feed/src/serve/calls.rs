@@ -9,9 +9,9 @@ use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
 use tickproof_core::codec::Encoded;
-use tickproof_core::{Epoch, Keyring, Nanos, SECOND, Signer, nanos};
+use tickproof_core::{Epoch, Keyring, Nanos, Signer, nanos};
 use tickproof_dial::TcpInfo;
-use tickproof_forest::{FileId, Kind, Unavailable, View};
+use tickproof_forest::{FileId, Kind, PAGE_EPOCHS, Unavailable, View};
 use tickproof_protocol::Allowance;
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::net::TcpStream;
@@ -21,21 +21,18 @@ use tokio::time::{Instant, timeout};
 use super::gate::{Caller, Gate, Share};
 use super::yielding::Yielding;
 use crate::fill::Work;
-use crate::gaps;
 use crate::node::Node;
 use crate::pace::{now, sleep_until};
 use crate::sender::{Class, OWED_COPIES, Rank};
 use crate::wire::{
-    self, Edge, Keeping, KeyedHead, Knowledge, Lack, Refusal, Reply, Request, Signed, Testimony, invalid,
-    pack,
+    self, Edge, Holdings, KeyedHead, Knowledge, Lack, Refusal, Reply, Request, Signed, SignedHoldings,
+    SignedKept, Testimony, invalid, pack,
 };
 
 /// How long a call waits for the caller's earlier ones. After that another source is the better bet.
 const MAX_QUEUE_TIME: Duration = Duration::from_secs(2);
 /// How long a call waits for an epoch that was announced and is still being rebuilt.
 const REBUILD_TIME: Duration = Duration::from_millis(200);
-/// How long the archive's word on what it lacks is passed on. It calls every second.
-const LACKS_TIME: Nanos = 2 * SECOND;
 /// What is sent in one turn, which is the most that history delays an epoch by.
 const CHUNK_BYTES: usize = 32 << 10;
 /// The share of the machine's cores that each queue for reading may take. Low priority is not enough, since a host slows
@@ -60,6 +57,7 @@ struct Call<'a> {
     gate: &'a Gate,
     class: Class,
     rank: Rank,
+    is_paced: bool,
     share: Arc<Share>,
     socket: TcpStream,
     pace: Yielding,
@@ -78,7 +76,8 @@ pub(super) async fn serve(
     let is_own = caller.is_own() || is_here;
     let (class, (rank, share)) =
         (if is_own { Class::OwnHistory } else { Class::History }, gate.standing(caller));
-    let mut call = Call { node, gate, class, rank, share, socket, pace: Yielding::new() };
+    let mut call =
+        Call { node, gate, class, rank, is_paced: !caller.is_own(), share, socket, pace: Yielding::new() };
     loop {
         let frame = wire::read_frame(&mut (&mut early).chain(&mut call.socket), wire::MAX_LIST_BYTES).await?;
         (call.rank, call.share) = gate.standing(caller);
@@ -98,11 +97,6 @@ pub(super) async fn serve(
                 _ = call
                     .give(Bulk::Checkpoint, |view| data(view.checkpoint().ok_or(Lack::Missing)?.to_bytes()))
                     .await?
-            }
-            Request::CheckpointBefore(pages) => {
-                let dir = node.dir.clone();
-                let read = move |_: &View| data(gaps::newest_before(&dir, pages).ok_or(Lack::Missing)?);
-                _ = call.give(Bulk::Checkpoint, read).await?
             }
             Request::Epochs(range) => {
                 for epoch in (range.start.0..range.end.0).map(Epoch) {
@@ -149,43 +143,44 @@ pub(super) async fn serve(
                 let signer = node.signer.lock().clone().filter(|_| caller.is_own());
                 _ = call.give(Bulk::File, move |view| edge(view, run, &signer.ok_or(Lack::Missing)?)).await?
             }
-            Request::Lacks(runs) => {
-                keep_for_archive(node, caller, runs).await;
-                call.report().await?;
+            Request::Kept => {
+                call.reply(Reply::Kept(kept(node).filter(|_| caller.is_own()).map(Box::new))).await?
             }
-            Request::Keeping(kept_for) => call.reply(Reply::Keeping(keeping(node, kept_for))).await?,
+            Request::Holdings(end, challenge) => {
+                let (credentials, is_archive) = (node.credentials.clone(), node.is_archive());
+                let synced_end = node.standing.lock().synced_end;
+                let read = move |view: &View| {
+                    let end = end.min(view.end().min(synced_end.unwrap_or(Epoch::MAX)).0 / PAGE_EPOCHS);
+                    let holdings = holdings(view, end, is_archive)?;
+                    Ok(Reply::Holdings(
+                        SignedHoldings::give(holdings, &challenge, credentials.as_ref()).into(),
+                    ))
+                };
+                _ = call.give(Bulk::Checkpoint, read).await?
+            }
             _ => return Err(invalid("a request that only a link carries")),
         }
     }
 }
 
-/// At a member, keeps the files that the caller lacks, if it has the operator's present credentials.
-async fn keep_for_archive(node: &Node, caller: &Caller, runs: Vec<Range<FileId>>) {
-    let (Caller::Certified(certificate), Some(view)) = (caller, node.view()) else { return };
-    if node.is_member() && caller.is_own() && node.issues.is_newest(certificate) {
-        let behind = view.archive().archive_behind_from();
-        *node.archive_lacks.lock() =
-            Some((now(), Keeping::Lacks(certificate.address.clone(), runs.clone(), behind)));
-        let (address, lacked) =
-            (certificate.address.clone(), runs.into_iter().filter(|run| !run.is_empty()).collect());
-        if let Ok(Err(error)) = spawn_blocking(move || view.archive().keep_for(&address, &lacked)).await {
-            tracing::warn!(%error, "cannot store that history is kept for the archive");
-        }
-    }
+/// A member's word on what witnesses must keep, or the newest that a relay has.
+fn kept(node: &Node) -> Option<SignedKept> {
+    // Read first, since the log is never behind it.
+    let as_of = node.view()?.end();
+    let own = node.keepers.lock().clone().zip(node.signer.lock().clone());
+    own.map(|(keepers, signer)| SignedKept::sign(&node.feed, &signer, keepers, as_of))
+        .or_else(|| node.signed_kept.lock().clone())
 }
 
-/// What a relay is to keep, which does so for the archive at `kept_for`.
-fn keeping(node: &Node, kept_for: Option<String>) -> Keeping {
-    let fresh = node.archive_lacks.lock().clone().filter(|(at, _)| now() < at + LACKS_TIME);
-    let is_declined = |address: String| node.declined_archives.lock().contains(wire::endpoint(&address));
-    match (node.view().and_then(|view| view.archive().awaited_archive()), fresh) {
-        (Some(_), Some((_, lacks))) => lacks,
-        (Some(address), None) if node.is_member() => {
-            Keeping::Silent(address, node.view().and_then(|view| view.archive().archive_behind_from()))
-        }
-        (None, _) if kept_for.is_some_and(is_declined) => Keeping::Declined,
-        _ => Keeping::Unknown,
-    }
+/// What it holds before page `end`. Blocks.
+fn holdings(view: &View, end: u64, is_archive: bool) -> Result<Holdings, Lack> {
+    let unheld = view.archive().unheld(view);
+    // All that counted as held is then synced.
+    view.archive().sync_imported().or(Err(Lack::Busy))?;
+    let lacked = (&unheld | &view.archive().unheld(view)).into_iter().filter(|run| run.start.page < end);
+    let lacked = lacked.map(|run| run.start.kind.run(run.start.page..run.end.page.min(end))).collect();
+    let last = (end * PAGE_EPOCHS).checked_sub(1).and_then(|last| view.epoch(Epoch(last)).ok());
+    Ok(Holdings { is_archive, end, head: last.map(|it| it.head.head.digest(view.feed())), lacked })
 }
 
 /// At a member, notes a genuine head under the address in the caller's credentials, which several relays may share.
@@ -215,8 +210,10 @@ impl Call<'_> {
     async fn give_epoch(&mut self, epoch: Epoch) -> io::Result<bool> {
         let rebuilt = |view: &Option<Arc<View>>| view.as_ref().is_some_and(|view| view.end() > epoch);
         let _ = timeout(REBUILD_TIME, self.node.views.subscribe().wait_for(rebuilt)).await;
-        // Even an empty epoch may cost a read from disk.
-        self.share.requests.pass(1).await;
+        // Even an empty epoch may cost a read from disk. But a witness replays a whole outage, and trades wait for it.
+        if self.is_paced {
+            self.share.requests.pass(1).await;
+        }
         // What a site is owed is counted in live copies, so it gets columns. For others the processor runs out first.
         let is_owed = self.is_owed(Bulk::Epoch);
         let read = move |view: &View| {
@@ -318,7 +315,7 @@ fn data(bytes: Vec<u8>) -> Result<Reply, Lack> {
 
 /// A file, or whether to wait for it. An exchange node's `Missing` is final, so it is `Busy` while it hopes to fetch the
 /// file. A relay says `Missing` for that long, since a restored exchange waits for its denial, unless it is about to
-/// prove a copy of its own. No node denies a file that its disk may yet read.
+/// prove a copy of its own. No node denies a file that its disk has failed to read.
 fn file(view: &View, id: FileId, filling: Option<&Work>, is_member: bool) -> Result<Reply, Lack> {
     if let Some(contents) = view.archive().unwritten(id) {
         return Ok(Reply::Data(pack(&contents)));
@@ -333,7 +330,7 @@ fn file(view: &View, id: FileId, filling: Option<&Work>, is_member: bool) -> Res
         .map(|it| it.is_gone(id))
     {
         // It still has one that it could not open for want of descriptors.
-        _ if view.archive().has(id) || view.archive().may_read_soon(id) => Lack::Busy,
+        _ if view.archive().has(id) || view.archive().has_failed_to_read(id) => Lack::Busy,
         Some(false) if is_member || is_being_proven => Lack::Busy,
         Some(true) if !is_member || id.page < view.archive().oldest_owed(view, id.kind) => Lack::Expired,
         _ => lack(unavailable),

@@ -13,7 +13,7 @@ use super::credentials::{Answer, Revocation};
 use super::datagram::Receipt;
 use super::edge::Edge;
 use super::extensions::HelloExtensions;
-use super::keeping::Keeping;
+use super::kept::{SignedHoldings, SignedKept};
 use super::lineup::SignedLineup;
 use super::parcel::Label;
 use super::report::Report;
@@ -70,14 +70,12 @@ pub enum Request {
     Testify(Digest),
     /// Calls for the server's state as the archive.
     Archive,
-    /// Tells a member which runs of files the archive lacks, and calls for a [`Report`].
-    Lacks(Vec<Range<FileId>>),
     /// Calls on a member for the last page before the gap with which this run of pages ends.
     Edge(Range<FileId>),
-    /// Asks a member what to keep for the archive. The caller keeps files for the one at this address, if any.
-    Keeping(Option<String>),
-    /// Calls for the newest checkpoint from which a relay has jumped, of those with fewer than so many pages.
-    CheckpointBefore(u64),
+    /// Calls for the exchange's word on what witnesses must keep.
+    Kept,
+    /// Calls for what a relay holds before this page, signed together with this challenge.
+    Holdings(u64, Digest),
 }
 
 /// Who is connecting, and what for.
@@ -145,8 +143,10 @@ pub enum Reply {
     Archive(Option<ArchiveState>),
     /// Answers [`Request::Edge`].
     Edge(Box<Edge>),
-    /// Answers [`Request::Keeping`].
-    Keeping(Keeping),
+    /// Answers [`Request::Kept`].
+    Kept(Option<Box<SignedKept>>),
+    /// Answers [`Request::Holdings`].
+    Holdings(Box<SignedHoldings>),
 }
 
 /// How the archive is doing, beyond what its [`Report`] says.
@@ -224,12 +224,12 @@ pub struct Time {
 
 variants!(Request: 0 Hello(hello), 1 Answer(answer), 2 Receipt(receipt), 3 Follow(range), 4 Repair(label, pieces),
     5 Nonces(roots), 6 Relays(list), 7 Checkpoint, 8 File(id), 9 Report, 10 Epochs(range),
-    11 Revocations(revocations), 12 Upstreams, 13 FinalReport, 14 Lineup(lineup), 20 Archive, 21 Lacks(runs), 22 Edge(run),
-    26 Holds(head), 40 Synced(synced), 41 Stored(epoch), 43 Testify(challenge), 44 Keeping(archive), 45 CheckpointBefore(pages));
+    11 Revocations(revocations), 12 Upstreams, 13 FinalReport, 14 Lineup(lineup), 20 Archive, 22 Edge(run),
+    26 Holds(head), 40 Synced(synced), 41 Stored(epoch), 43 Testify(challenge), 50 Kept, 51 Holdings(end, challenge));
 variants!(Reply: 0 Refused(refusal), 1 Challenge(challenge), 2 Welcome(welcome), 3 Beat(beat), 4 Sent(label),
     5 Epoch(label, packed), 6 Time(time), 7 NoSlot, 8 Data(packed), 9 Lacking(lack), 10 Report(report), 11 Part(packed),
     12 Revocations(revocations), 13 Upstreams(addresses), 14 Lineup(lineup), 20 Archive(state), 22 Edge(edge),
-    40 Noted, 41 Stored(stored), 43 Testimony(testimony), 44 Keeping(keeping));
+    40 Noted, 41 Stored(stored), 43 Testimony(testimony), 50 Kept(word), 51 Holdings(holdings));
 variants!(Refusal: 0 OtherFeed, 1 Full, 2 Itself, 3 Version, 4 Replaced);
 variants!(Lack: 0 Expired, 1 Missing, 2 Busy);
 fields!(ArchiveState: synced_end, has_all_that_is_left);

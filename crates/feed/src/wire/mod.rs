@@ -8,7 +8,7 @@ pub(crate) mod credentials;
 mod datagram;
 mod edge;
 mod extensions;
-mod keeping;
+mod kept;
 mod lineup;
 mod messages;
 mod parcel;
@@ -24,7 +24,7 @@ pub use codec::KeyedHead;
 pub(crate) use codec::{Field, field, fields, frame, unframe, variants};
 pub use datagram::{Channel, Datagram, MAX_DATAGRAM_BYTES, Receipt, key_of};
 pub use extensions::HelloExtensions;
-pub use keeping::Keeping;
+pub use kept::{Holdings, Keepers, SignedHoldings, SignedKept};
 pub use lineup::{Lineup, Place, Seat, SignedLineup};
 pub use messages::{
     ArchiveState, Beat, Hello, Lack, MAX_LIST_BYTES, MAX_REQUEST_BYTES, MAX_ROOTS, Refusal, Reply, Request,

@@ -99,28 +99,6 @@ fn an_archive_with_an_old_file_finds_the_successor_of_a_member_that_it_never_met
     relay.passes(&exchange, 10);
 }
 
-#[test]
-fn members_keep_what_the_archive_lacks_until_it_has_that() {
-    let exchange =
-        Exchange::new(1, Limits::EXCHANGE, Market { retention: SHORT, ..Market::SMALL }, Vec::new());
-    exchange.advance(2 * PAGE_EPOCHS);
-    let (relay, first) =
-        (certified(&exchange, TempDir::new().unwrap()), FileId { kind: Kind::Trades, page: 0 });
-    relay.passes(&exchange, 0);
-    let (pack, _) = exchange.view().archive().place(first).unwrap();
-    eventually("the member has heard it", || pack.with_file_name("awaited").exists());
-    let dir = relay.stop();
-    exchange.advance(30 * PAGE_EPOCHS);
-    let (relay, end) = (certified(&exchange, dir), exchange.view().end());
-    relay.passes(&exchange, 0);
-    eventually("the member has let them go", || {
-        exchange.advance(1);
-        exchange.view().archive().oldest(Kind::Trades) >= 29
-    });
-    eventually("it has the rest", || relay.follower.missing_files() == 0);
-    check_holds(&exchange, relay.stop(), end);
-}
-
 /// Overwrites the start of a file, and lets its node notice.
 fn damage(archive: &Archive, id: FileId) {
     let (pack, range) = archive.place(id).unwrap();

@@ -309,7 +309,7 @@ async fn a_call_for_epochs_takes_them_only_in_order_and_says_if_some_are_lacking
 }
 
 #[test]
-fn a_witness_finishes_its_open_page_before_it_jumps_although_that_key_is_retired() {
+fn a_witness_replays_what_it_has_missed_although_that_key_is_retired() {
     let mut exchange = Exchange::new(1, Limits::EXCHANGE, Market::SMALL, Vec::new());
     let start = |exchange: &Exchange, dir| {
         let credentials = Some(exchange.credentials("witness:1", Holder::Operator, 1));
@@ -325,5 +325,5 @@ fn a_witness_finishes_its_open_page_before_it_jumps_although_that_key_is_retired
     exchange.file.lowest_serial = exchange.view().latest().unwrap().delegation.serial;
     let witness = start(&exchange, dir);
     witness.passes(&exchange, 0);
-    assert!(witness.dir().join("before-gap-2.bin").exists(), "it has left its second page unfinished");
+    assert_eq!(witness.jumps(), 0, "it has left its second page unfinished");
 }

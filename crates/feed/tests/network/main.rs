@@ -4,6 +4,7 @@ mod archive;
 mod credentials;
 mod given_up;
 mod history;
+mod kept;
 mod limits;
 mod nonces;
 mod relay_list;

@@ -13,8 +13,8 @@ use std::{fs, io};
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use rangemap::RangeSet;
+use tickproof_core::Feed;
 use tickproof_core::codec::Encoded;
-use tickproof_core::{Epoch, Feed};
 
 use super::blocks::{self, Blocks};
 use super::expiry::Expiry;
@@ -25,7 +25,7 @@ use super::transfer::Heads;
 use super::unwritten::Unwritten;
 use super::writer::{MAX_UNSYNCED_BYTES, MAX_UNSYNCED_FILES};
 use super::{FileId, Kind, Location, PageFile, TradesFile, damaged};
-use crate::{Checkpoint, PAGE_EPOCHS, SignedEpoch, Sink, Unavailable, View};
+use crate::{Checkpoint, Sink, Unavailable, View};
 
 /// The history files that an archive keeps open: both files of about seven minutes of pages.
 pub const MAX_OPEN_FILES: usize = 256;
@@ -45,14 +45,13 @@ const REWRITE_BATCH_BYTES: usize = 64 << 20;
 pub struct Archive {
     pub(super) location: Location,
     feed: Feed,
-    pub(super) opened_at: Instant,
+    /// Whether a file that lies by itself, and that the disk fails to read, is an error. Otherwise it counts as absent.
+    is_strict: bool,
     pub(super) shelf: Mutex<Shelf>,
     pub(super) expiry: Mutex<Expiry>,
     /// The kernel tells only one of two syncs of a failure, so each is noted before the next begins.
     syncing: Mutex<()>,
     pub(super) storing_lineage: Mutex<()>,
-    /// That of the feed's archive, as the folder records it. It is locked while it is written.
-    pub(super) awaited_address: Mutex<Option<String>>,
     /// How many cuts the shelf has.
     pub(crate) cuts: AtomicUsize,
     pub(super) heads: Mutex<Heads>,
@@ -70,6 +69,15 @@ pub struct Archive {
 
 impl Archive {
     pub(crate) fn open(location: Location, feed: Feed, retention: Retention) -> io::Result<Arc<Self>> {
+        Self::open_as(location, feed, retention, false)
+    }
+
+    pub(crate) fn open_as(
+        location: Location,
+        feed: Feed,
+        retention: Retention,
+        is_strict: bool,
+    ) -> io::Result<Arc<Self>> {
         let Location { dir, disk } = &location;
         if !dir.is_dir() {
             fs::create_dir_all(dir)?;
@@ -79,11 +87,10 @@ impl Archive {
             shelf: Mutex::new(Shelf::read(dir, retention)?),
             location,
             feed,
-            opened_at: Instant::now(),
+            is_strict,
             expiry: Mutex::default(),
             syncing: Mutex::default(),
             storing_lineage: Mutex::default(),
-            awaited_address: Mutex::default(),
             cuts: AtomicUsize::new(0),
             heads: Mutex::default(),
             imported: Mutex::default(),
@@ -95,7 +102,7 @@ impl Archive {
             loaded: LoadedPages::new(),
         };
         archive.load_lineage()?;
-        archive.load_awaited();
+        archive.load_kept()?;
         archive.load_outages();
         Ok(Arc::new(archive))
     }
@@ -156,11 +163,35 @@ impl Archive {
 
     /// The same as runs of pages, which are small however many files are missing.
     pub fn missing_runs(&self, view: &View) -> RangeSet<FileId> {
-        let in_memory = (0..view.pages()).rev().take_while(|page| view.recent_page(*page).is_some()).count();
-        self.shelf.lock().lacking(view.pages() - in_memory as u64)
+        self.shelf.lock().lacking(Self::stored_pages(view))
     }
 
-    /// Whether a file is among those.
+    /// The files before `view`'s open page that it does not hold, whether or not they are within the retention.
+    pub fn unheld(&self, view: &View) -> RangeSet<FileId> {
+        let (held, end) = (self.shelf.lock().sound(), Self::stored_pages(view));
+        [Kind::Page, Kind::Trades]
+            .iter()
+            .flat_map(|kind| Vec::from_iter(held.gaps(&kind.run(0..end))))
+            .collect()
+    }
+
+    /// The first page that `view` has in memory.
+    fn stored_pages(view: &View) -> u64 {
+        let in_memory = (0..view.pages()).rev().take_while(|page| view.recent_page(*page).is_some()).count();
+        view.pages() - in_memory as u64
+    }
+
+    /// Whether its forest has ended no page since it jumped. The files that it lacks then need not be a gap: a recovery
+    /// fetches them, and signs nothing before it has.
+    pub fn has_jumped(&self) -> bool {
+        self.shelf.lock().has_jumped
+    }
+
+    pub(crate) fn note_jump(&self, has_jumped: bool) {
+        self.shelf.lock().has_jumped = has_jumped;
+    }
+
+    /// Whether a file is [missing](Self::missing).
     pub fn is_missing(&self, view: &View, id: FileId) -> bool {
         let is_due = (self.oldest(id.kind)..view.pages()).contains(&id.page);
         is_due && view.recent_page(id.page).is_none() && !self.has(id)
@@ -234,24 +265,18 @@ impl Archive {
                     }
                 }
                 Ok(None) => {}
-                // Only a node that runs can let history expire, and so make room.
-                Err(error) if matches!(error.kind(), StorageFull | QuotaExceeded) => {
+                // Only a relay that runs can let history expire, and so make room. A witness's may be the only copy.
+                Err(error)
+                    if matches!(error.kind(), StorageFull | QuotaExceeded)
+                        && !self.shelf.lock().is_bound() =>
+                {
                     tracing::warn!(file = %id, %error, "cannot store a history file again, so it counts as missing");
                     self.set_aside(id);
-                    self.shelf.lock().crowded_out.insert(id.alone());
                 }
                 Err(error) => return Err(error),
             }
         }
         if sound.is_empty() { Ok(()) } else { self.sync(&sound) }
-    }
-
-    /// An epoch from a file that [`check_from`](Self::check_from) has had no room for, so that a replay still gets past it.
-    pub(crate) fn crowded_out_epoch(&self, Epoch(epoch): Epoch) -> Option<Arc<SignedEpoch>> {
-        let id = FileId { kind: Kind::Trades, page: epoch / PAGE_EPOCHS };
-        let id = Some(id).filter(|id| self.shelf.lock().crowded_out.contains(id))?;
-        let file = self.open_blocks(id).and_then(|blocks| TradesFile::open(id.page, blocks));
-        file.and_then(|file| file.epoch(epoch)).ok().map(Arc::new)
     }
 
     /// Writes a file anew, since another sync proves nothing after one has failed. Returns its length, unless it has
@@ -408,7 +433,8 @@ impl Archive {
     /// Syncs files that were written and have not expired since, and then the folder.
     fn sync_packs(&self, ids: &[FileId]) -> io::Result<()> {
         let (Location { dir, disk }, _alone) = (&self.location, self.syncing.lock());
-        for pack in BTreeSet::from_iter(ids.iter().filter_map(|id| self.shelf.lock().pack_of(*id))) {
+        let packs = BTreeSet::from_iter(ids.iter().filter_map(|id| self.shelf.lock().pack_of(*id)));
+        for &pack in &packs {
             let path = dir.join(pack.to_string());
             if self.shelf.lock().has_failed(pack) {
                 return Err(io::Error::other(format!("an earlier sync of {pack} has failed")));
@@ -425,7 +451,9 @@ impl Archive {
                 return Err(io::Error::other(format!("{id} did not reach the disk")));
             }
         }
+        // Another sync of the folder would not store the names that this one has dropped, so the files go to new packs.
         disk.sync_folder(dir)
+            .inspect_err(|_| packs.iter().for_each(|pack| self.shelf.lock().abandon(*pack, true)))
     }
 
     pub(super) fn write_checkpoint(&self, checkpoint: &Checkpoint) -> io::Result<()> {
@@ -477,7 +505,10 @@ impl Archive {
             disk.read(&dir.join(name), &mut stored).and_then(|()| blocks::contents(stored, name, &self.feed));
         match bytes.and_then(decode) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-            Err(error) if error.kind() == io::ErrorKind::InvalidData || tickproof_disk::is_damage(&error) => {
+            Err(error)
+                if error.kind() == io::ErrorKind::InvalidData
+                    || (tickproof_disk::is_damage(&error) && !self.is_strict) =>
+            {
                 tracing::warn!(file = name, %error, "cannot read a file, so it counts as absent");
                 Ok(None)
             }

@@ -1,30 +1,109 @@
-//! Deletes the history that is past the retention, and what is spared beyond that once there is no room for it.
+//! Deletes the history that [`kept`](super::kept) lets go, and what is spared for an outage once there is no room for it.
 
 use std::ops::Range;
 use std::{fs, io};
 
+use tickproof_core::codec::{Malformed, Put, Reader};
 use tickproof_core::{Epoch, Feed, Stint};
 
 use super::blocks::Blocks;
 use super::shelf::Expired;
 use super::uncounted::Uncounted;
-use super::{Archive, FileId, Kind, Location, Retention, damaged, pack};
+use super::{Archive, FileId, Kept, Kind, Location, RESERVE_BYTES, Retention, damaged, pack};
 use crate::{PAGE_EPOCHS, View};
 
 const OUTAGES: &str = "outages";
-/// Nothing is spared on a disk with less room than this, since a full one stops the node.
-const LEAST_FREE_BYTES: u64 = 256 << 20;
+/// It holds the folder's [`Kept`], or nothing while that is unknown. Only a member's or a witness's folder has one.
+const KEPT: &str = "kept";
+/// Nothing is spared on a disk with less room than this, so that no outage stops trading.
+const LEAST_FREE_BYTES: u64 = 2 * RESERVE_BYTES;
 
 /// Whoever deletes holds this.
 #[derive(Default)]
 pub(super) struct Expiry {
     /// What the folder says of outages. `None` if that is damaged.
     stored: Option<Vec<u8>>,
-    /// The size of the history from which nothing is spared.
-    limit_bytes: Option<u64>,
+    /// What it says is kept elsewhere.
+    kept: Kept,
 }
 
 impl Archive {
+    /// Makes a folder that no forest has open a member's or a witness's, which deletes only what it is [told](Self::keep) is
+    /// kept elsewhere.
+    pub fn bind(Location { dir, disk }: &Location) -> io::Result<()> {
+        if !dir.join(KEPT).try_exists()? {
+            fs::create_dir_all(dir).and_then(|()| disk.sync_folder(&dir.join("..")))?;
+            fs::File::create(dir.join(KEPT)).and_then(|_| disk.sync_folder(dir))?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn load_kept(&self) -> io::Result<()> {
+        let read = |bytes: Vec<u8>| {
+            let mut numbers = Reader::new(&bytes);
+            Ok(Kept { page: numbers.varint().map_err(damaged)?, owed: numbers.varint().map_err(damaged)? })
+        };
+        let kept = match self.location.dir.join(KEPT).metadata() {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Kept::RELEASED,
+            Ok(file) if file.len() == 0 => Kept::UNKNOWN,
+            _ => self.read_whole(KEPT, read)?.unwrap_or(Kept::UNKNOWN),
+        };
+        (self.shelf.lock().kept, self.expiry.lock().kept) = (kept, kept);
+        Ok(())
+    }
+
+    /// What it was last told is kept elsewhere.
+    pub fn kept(&self) -> Kept {
+        self.shelf.lock().kept
+    }
+
+    /// Tells it, and deletes what that lets go. It takes no room and no new page, since it must work on a full disk. Blocks.
+    pub fn keep(&self, view: &View, kept: Kept) {
+        let expiry = &mut *self.expiry.lock();
+        if self.kept() != kept {
+            let pages = {
+                let shelf = &mut *self.shelf.lock();
+                shelf.losses += u64::from(kept.owed < shelf.kept.owed);
+                shelf.kept = shelf.kept.stricter(kept);
+                shelf.pages
+            };
+            self.keep_notices(view, (pages, kept), || !self.is_short());
+            self.shelf.lock().kept = kept;
+            self.expire_at(pages, self.find_base(view, pages));
+        }
+        if expiry.kept != kept {
+            let mut bytes = Vec::new();
+            [kept.page, kept.owed].into_iter().for_each(|page| bytes.put_varint(page));
+            match self.write_whole(KEPT, super::blocks::whole(&bytes)) {
+                Ok(()) => expiry.kept = kept,
+                Err(error) => tracing::warn!(%error, "cannot store which history is kept elsewhere"),
+            }
+        }
+    }
+
+    /// Whether a file is one that it would delete.
+    pub fn may_delete(&self, id: FileId) -> bool {
+        id.page < self.shelf.lock().undeleted(id.kind)
+    }
+
+    /// Its outages, for another member's [`merge_outages`](Self::merge_outages).
+    pub fn outages(&self) -> Vec<u8> {
+        let (shelf, mut out) = (self.shelf.lock(), Vec::new());
+        out.put_varint(shelf.pages);
+        out.extend(shelf.uncounted.stored(u64::MAX));
+        out
+    }
+
+    /// Keeps and fetches as much for those as the other member does.
+    pub fn merge_outages(&self, other: &[u8]) -> Result<(), Malformed> {
+        let (shelf, mut reader) = (&mut *self.shelf.lock(), Reader::new(other));
+        let oldest = |shelf: &super::shelf::Shelf| [Kind::Page, Kind::Trades].map(|kind| shelf.oldest(kind));
+        let (before, pages) = (oldest(shelf), reader.varint()?.min(shelf.pages));
+        shelf.uncounted.merge(Uncounted::read(reader.rest())?, pages);
+        shelf.losses += u64::from(oldest(shelf) != before);
+        Ok(())
+    }
+
     /// Whether it keeps more of one kind than its retention, for an [outage](crate::Forest::spare_outages).
     pub fn spares_outage(&self, kind: Kind) -> bool {
         self.shelf.lock().spares_any(kind)
@@ -32,7 +111,7 @@ impl Archive {
 
     /// Keeps only as much more than its retention as fits in so many bytes with the rest.
     pub fn limit_sparing(&self, bytes: u64) {
-        self.expiry.lock().limit_bytes = Some(bytes);
+        self.shelf.lock().limit_bytes = Some(bytes);
     }
 
     /// Whether it holds a file that may expire by the time that the feed has reached `end`.
@@ -40,7 +119,7 @@ impl Archive {
         let shelf = self.shelf.lock();
         [Kind::Trades, Kind::Page].into_iter().any(|kind| {
             let [now, then] = [shelf.pages, end.0 / PAGE_EPOCHS].map(|pages| shelf.edge(kind, pages));
-            (now..then.min(shelf.pages)).any(|page| shelf.has(FileId { kind, page }))
+            (now..then.min(shelf.pages).min(shelf.kept.page)).any(|page| shelf.has(FileId { kind, page }))
         })
     }
 
@@ -54,8 +133,8 @@ impl Archive {
     pub fn oldest_owed(&self, view: &View, kind: Kind) -> u64 {
         let pages = |stint: &Stint| stint.first().0.div_ceil(PAGE_EPOCHS)..stint.resumed().0 / PAGE_EPOCHS;
         let (signed, shelf) = (Uncounted::from_iter(view.state.stints.iter().map(pages)), self.shelf.lock());
-        let [plain, extended] = shelf.edges(kind, shelf.pages);
-        Some(signed.extend(plain, shelf.pages)).filter(|owed| *owed > extended).unwrap_or(shelf.oldest(kind))
+        let owed = signed.extend(shelf.retained(kind, shelf.pages)[0], shelf.pages).min(shelf.kept.owed);
+        Some(owed).filter(|owed| *owed > shelf.edge(kind, shelf.pages)).unwrap_or(shelf.oldest(kind))
     }
 
     /// Notes which of the pages from `start` on, which have just been passed, are `outages`.
@@ -120,7 +199,9 @@ impl Archive {
     /// Makes room after an import. Wants the pages that the file's tables are rebuilt from, if it is the first within the
     /// retention.
     pub(super) fn settle_import(&self, view: &View, id: FileId) {
-        self.make_room(&self.expiry.lock());
+        let alone = self.expiry.lock();
+        self.make_room();
+        drop(alone);
         let pages = self.shelf.lock().pages;
         let edge = FileId { kind: Kind::Page, page: self.shelf.lock().edge(Kind::Page, pages) };
         if id == edge
@@ -137,8 +218,8 @@ impl Archive {
     pub(crate) fn expire(&self, view: &View) {
         self.loaded.age();
         let (pages, expiry) = (view.pages(), &mut *self.expiry.lock());
-        self.keep_notices(view, || !self.is_short(expiry));
-        self.expire_at(expiry, pages, self.find_base(view, pages));
+        self.keep_notices(view, (pages, self.kept()), || !self.is_short());
+        self.expire_at(pages, self.find_base(view, pages));
         let outages = self.shelf.lock().uncounted.stored(pages);
         // A failure costs only what would have been spared after a restart, so it must not stop the node.
         if expiry.stored.as_ref() != Some(&outages) {
@@ -156,35 +237,34 @@ impl Archive {
             let archive = Self::open(location, feed, retention)?;
             let files = Vec::from_iter(archive.files().filter(|id| id.kind == Kind::Trades));
             let newest = files.into_iter().rfind(|id| archive.blocks(*id).is_ok());
-            newest.inspect(|id| archive.expire_at(&archive.expiry.lock(), id.page + 1, None));
+            newest.inspect(|id| archive.expire_at(id.page + 1, None));
         }
         Ok(())
     }
 
-    fn expire_at(&self, expiry: &Expiry, pages: u64, base: Option<(u64, u64)>) {
+    fn expire_at(&self, pages: u64, base: Option<(u64, u64)>) {
         self.shelf.lock().move_on(pages, base);
-        self.make_room(expiry);
+        self.make_room();
     }
 
     /// Deletes what has expired, and gives up what is spared until the rest fits: the oldest first, and trades before
     /// summaries.
-    fn make_room(&self, expiry: &Expiry) {
+    fn make_room(&self) {
         let is_deferred = self.shelf.lock().defers_deleting;
-        if !is_deferred || self.is_short(expiry) {
+        if !is_deferred || self.is_short() {
             self.delete_expired();
         }
         for kind in [Kind::Trades, Kind::Page] {
-            while self.spares_outage(kind) && self.is_short(expiry) {
+            while self.spares_outage(kind) && self.is_short() {
                 self.shelf.lock().trim_spared(kind);
                 self.delete_expired();
             }
         }
     }
 
-    fn is_short(&self, expiry: &Expiry) -> bool {
-        let Location { dir, disk } = &self.location;
-        expiry.limit_bytes.is_some_and(|limit| self.bytes_on_disk() > limit)
-            || disk.free_bytes(dir).is_ok_and(|free| free < LEAST_FREE_BYTES)
+    fn is_short(&self) -> bool {
+        let limit = self.shelf.lock().limit_bytes;
+        limit.is_some_and(|limit| self.bytes_on_disk() > limit) || self.free_bytes() < LEAST_FREE_BYTES
     }
 
     fn delete_expired(&self) {

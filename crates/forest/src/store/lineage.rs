@@ -78,6 +78,10 @@ impl Archive {
         let files = self.set_aside_from(page, &linked);
         let shelf = &mut *self.shelf.lock();
         shelf.stints = Some(view.state.stints.clone());
+        // What the archive and a backup hold from there on is of the other history.
+        if shelf.is_bound() && (files > 0 || parted.is_some()) {
+            shelf.kept.page = shelf.kept.page.min(page);
+        }
         if files > 0 {
             tracing::warn!(files, page, "setting aside the files of a history that was given up");
             shelf.has_met_foreign = true;

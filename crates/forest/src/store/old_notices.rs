@@ -3,7 +3,7 @@
 
 use std::fs;
 
-use super::{Archive, FileId, Kind, blocks};
+use super::{Archive, FileId, Kept, Kind, blocks};
 use crate::{PAGE_EPOCHS, View};
 
 /// How their files' names start. The page's number follows.
@@ -14,14 +14,20 @@ const KEPT_NS: u64 = 27 * 3600 * 1_000_000_000;
 const SWEEP_PAGES: u64 = 256;
 
 impl Archive {
-    /// Call before the pages that `view` has outlived are deleted. Nothing is kept unless the disk `has_room`.
-    pub(super) fn keep_notices(&self, view: &View, has_room: impl FnOnce() -> bool) {
+    /// Call before the shelf moves on to so many `pages` and to `kept`. Nothing is kept unless the disk `has_room`.
+    pub(super) fn keep_notices(
+        &self,
+        view: &View,
+        (pages, kept): (u64, Kept),
+        has_room: impl FnOnce() -> bool,
+    ) {
         let Some(amended_at) = view.amended_at() else { return };
-        let (pages, has_room) = (view.pages(), has_room());
+        let has_room = has_room();
         let oldest =
             if has_room { pages.saturating_sub(KEPT_NS / self.feed().epoch_ns / PAGE_EPOCHS) } else { pages };
         let shelf = self.shelf.lock();
-        let [from, to] = [shelf.pages, pages].map(|pages| shelf.edge(Kind::Page, pages));
+        let [from, to] = [(shelf.pages, shelf.kept), (pages, kept)]
+            .map(|(pages, kept)| shelf.retained(Kind::Page, pages)[1].min(kept.page));
         let expiring = from.max(oldest)..to.min(amended_at / PAGE_EPOCHS);
         let expiring =
             Vec::from_iter(expiring.filter(|page| shelf.has(FileId { kind: Kind::Page, page: *page })));

@@ -10,6 +10,9 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 use std::{fmt, io};
 
+use tickproof_core::Feed;
+
+use super::blocks::Blocks;
 use super::{FileId, Kind};
 
 /// The pages of one pack: nearly an hour of 100 ms epochs.
@@ -65,6 +68,28 @@ pub(super) fn read_table(path: &Path) -> io::Result<Vec<(u64, u64)>> {
     let ranges = (0..).zip(table.as_chunks().0.iter().map(range));
     let whole = ranges.filter(|(_, range)| !range.is_empty() && range.end <= length);
     Ok(whole.map(|(place, range)| (place, range.end - range.start)).collect())
+}
+
+/// The contents of each trades file in the pack at `path`, oldest first, unless its name is not that of a pack of trades.
+/// Release 0.1.0 stored each such file by itself, and that will do too.
+pub fn trades_in(
+    path: &Path,
+    feed: Feed,
+) -> Option<io::Result<impl Iterator<Item = (FileId, io::Result<Vec<u8>>)>>> {
+    let (name, path) = (path.file_name()?.to_str()?, path.to_owned());
+    let pack = PackId::from_name(name);
+    let first =
+        pack.map(|it| FileId { kind: it.kind, page: it.first_page }).or_else(|| FileId::from_name(name));
+    let first = first.filter(|id| id.kind == Kind::Trades)?;
+    let table = if pack.is_some() { read_table(&path) } else { Ok(vec![(0, 0)]) };
+    let read = move |id: FileId| {
+        let file = File::open(&path)?;
+        let range = if pack.is_some() { find(&file, id.page)? } else { 0..file.metadata()?.len() };
+        Blocks::open(file, range, &id.to_string(), &feed).and_then(|blocks| blocks.read(0..blocks.len()))
+    };
+    let ids = table
+        .map(|table| table.into_iter().map(move |(place, _)| FileId { page: first.page + place, ..first }));
+    Some(ids.map(|ids| ids.map(move |id| (id, read(id)))))
 }
 
 /// Where a page's file lies.

@@ -4,14 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Instant;
 use std::{fs, io};
 
 use rangemap::RangeSet;
 use tickproof_core::Stint;
 use tickproof_core::proof::node::PAGE_EPOCHS;
 
-use super::keeping::Awaited;
+use super::kept::{Edges, Kept, Terms};
 use super::lineage::Lineage;
 use super::pack::{self, PACK_PAGES, PackId, TABLE_BYTES};
 use super::uncounted::Uncounted;
@@ -82,16 +81,12 @@ pub(super) struct Shelf {
     loose: BTreeMap<FileId, u64>,
     /// The packs whose tables the disk has failed to read.
     pub unread: BTreeSet<PackId>,
-    /// When the disk's newest spell of errors began, and when it last failed on a file.
-    pub errors: Option<[Instant; 2]>,
-    /// The files that failed a read, and when that spell began, if the disk reported the error.
-    pub damaged: BTreeMap<FileId, Option<Instant>>,
+    /// The files that failed a read, and whether the disk reported the error.
+    pub damaged: BTreeMap<FileId, bool>,
     /// Those of the [history](super::lineage) that its files are of, once that is known.
     pub stints: Option<Arc<Vec<Stint>>>,
     /// The files that need not be of that history.
     pub aside: RangeSet<FileId>,
-    /// Those of them that a start has only had no room to store again.
-    pub crowded_out: RangeSet<FileId>,
     /// Those that have been checked in vain.
     pub refuted: RangeSet<FileId>,
     pub has_met_foreign: bool,
@@ -108,7 +103,11 @@ pub(super) struct Shelf {
     /// A page that was the first within the retention, and the page from which its tables are rebuilt.
     base: (u64, u64),
     pub uncounted: Uncounted,
-    pub awaited: Awaited,
+    pub kept: Kept,
+    /// The size of the history from which nothing is spared.
+    pub limit_bytes: Option<u64>,
+    /// Whether the forest has ended no page since it jumped.
+    pub has_jumped: bool,
     pub losses: u64,
     /// Whether what has expired stays on disk for now.
     pub defers_deleting: bool,
@@ -158,24 +157,38 @@ impl Shelf {
         if kind == Kind::Page && self.base.0 == edge { self.base.1 } else { edge }
     }
 
-    /// The first page within the retention of this kind, once so many `pages` are finished.
+    /// The first page that is served of this kind, once so many `pages` are finished.
     pub fn edge(&self, kind: Kind, pages: u64) -> u64 {
-        self.edges(kind, pages)[1]
+        self.edges(kind, pages).served
     }
 
-    /// The same by the retention alone, and with what is spared for outages and for the feed's archive.
-    pub fn edges(&self, kind: Kind, pages: u64) -> [u64; 2] {
+    /// The same, and the first that is not deleted.
+    pub fn edges(&self, kind: Kind, pages: u64) -> Edges {
+        let (reach, base) = if kind == Kind::Page { (MAX_BASE_PAGES - 1, self.base) } else { (0, (0, 0)) };
+        Terms { kept: self.kept, retained: self.retained(kind, pages)[1], reach, base }.edges()
+    }
+
+    /// The retention of this kind.
+    pub fn retained_pages(&self, kind: Kind) -> u64 {
         let Retention { trades_epochs, pages_epochs } = self.retention;
-        let epochs = if kind == Kind::Page { pages_epochs.max(trades_epochs) } else { trades_epochs };
-        let plain = pages.saturating_sub(epochs.div_ceil(PAGE_EPOCHS));
-        [
-            plain,
-            self.uncounted
-                .extend(plain, pages)
-                .min(self.awaited.first(kind))
-                .max(self.uncounted.floor(kind))
-                .min(plain),
-        ]
+        (if kind == Kind::Page { pages_epochs.max(trades_epochs) } else { trades_epochs })
+            .div_ceil(PAGE_EPOCHS)
+    }
+
+    /// The first page within it once so many `pages` are finished, and the same with what is spared for outages.
+    pub fn retained(&self, kind: Kind, pages: u64) -> [u64; 2] {
+        let plain = pages.saturating_sub(self.retained_pages(kind));
+        [plain, self.uncounted.extend(plain, pages).max(self.uncounted.floor(kind)).min(plain)]
+    }
+
+    /// Whether it is a member's or a witness's.
+    pub fn is_bound(&self) -> bool {
+        self.kept != Kept::RELEASED
+    }
+
+    /// Whether trades outlast the retention for want of another copy.
+    pub fn holds_back(&self) -> bool {
+        self.kept.page < self.retained(Kind::Trades, self.pages)[1]
     }
 
     /// Lets the newest `pages`, which may be none, not count towards the retention.
@@ -185,13 +198,13 @@ impl Shelf {
 
     /// Whether any file of this kind is spared, which is kept beyond the retention.
     pub fn spares_any(&self, kind: Kind) -> bool {
-        let [plain, extended] = self.edges(kind, self.pages);
+        let [plain, extended] = self.retained(kind, self.pages);
         extended < plain
     }
 
     /// Lets the oldest of those go.
     pub fn trim_spared(&mut self, kind: Kind) {
-        let [plain, extended] = self.edges(kind, self.pages);
+        let [plain, extended] = self.retained(kind, self.pages);
         self.uncounted.trim(kind, extended..plain);
     }
 
@@ -202,11 +215,9 @@ impl Shelf {
         self.losses += u64::from(self.oldest(Kind::Page) < oldest);
     }
 
-    /// The oldest page that is not deleted. While a base is unknown, that is the earliest that it can be.
-    fn undeleted(&self, kind: Kind) -> u64 {
-        let (edge, (known, base)) = (self.edge(kind, self.pages), self.base);
-        let earliest = edge.saturating_sub(MAX_BASE_PAGES - 1).max(if known <= edge { base } else { 0 });
-        if kind == Kind::Page { earliest } else { edge }
+    /// The oldest page that is not deleted.
+    pub fn undeleted(&self, kind: Kind) -> u64 {
+        self.edges(kind, self.pages).undeleted
     }
 
     fn packs_for(&self, id: FileId) -> impl DoubleEndedIterator<Item = (&PackId, &Pack)> {
@@ -275,6 +286,13 @@ impl Shelf {
 
     /// The files before page `end` that are within the retention and not held.
     pub fn lacking(&self, end: u64) -> RangeSet<FileId> {
+        let held = self.sound();
+        let due = [Kind::Page, Kind::Trades].map(|kind| kind.run(self.oldest(kind).min(end)..end));
+        due.iter().flat_map(|due| held.gaps(due)).collect()
+    }
+
+    /// All that it [has](Self::has).
+    pub fn sound(&self) -> RangeSet<FileId> {
         let mut held = RangeSet::new();
         for (PackId { kind, first_page, .. }, pages) in self.held() {
             let all = first_page..first_page + PACK_PAGES;
@@ -289,8 +307,7 @@ impl Shelf {
             .map(|id| id.alone())
             .chain(self.aside.iter().cloned())
             .for_each(|run| held.remove(run));
-        let due = [Kind::Page, Kind::Trades].map(|kind| kind.run(self.oldest(kind).min(end)..end));
-        due.iter().flat_map(|due| held.gaps(due)).collect()
+        held
     }
 
     /// How many files of one kind are held, and their size.
@@ -299,6 +316,20 @@ impl Shelf {
         let loose = self.loose.iter().filter(|(id, _)| id.kind == kind).map(|(_, bytes)| (1, *bytes));
         let all = packs.map(|(_, pack)| (pack.held.count(), pack.bytes)).chain(loose);
         all.fold((0, 0), |(files, bytes), more| (files + more.0, bytes + more.1))
+    }
+
+    /// The size of a file of this kind in about the last day, or in the last hour if that is more.
+    pub fn recent_page_bytes(&self, kind: Kind) -> u64 {
+        let mean = |packs: u64| {
+            let recent = self
+                .packs
+                .iter()
+                .filter(|(id, _)| id.kind == kind && id.first_page + packs * PACK_PAGES >= self.pages);
+            let (files, bytes) =
+                recent.fold((0, 0), |sum, (_, it)| (sum.0 + it.held.count(), sum.1 + it.bytes));
+            bytes / files.max(1)
+        };
+        mean(2).max(mean(28))
     }
 
     /// Finds room for a file in this run's pack, which is made under `dir` if need be.

@@ -1,13 +1,12 @@
-//! The finished files that the disk has not taken. They wait in memory, since a relay may have confirmed their epochs.
+//! The finished files that the disk has not taken. They wait in memory, where others can still fetch them.
+//!
+//! Past a limit, a witness [follows no further](Archive::is_clogged), and any other relay gives up the newest.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
 use super::{Archive, FileId, Kind, MAX_UNSYNCED_BYTES, MAX_UNSYNCED_FILES};
-
-/// A relay confirms nothing once a write has failed, so only the oldest few pages can have confirmed epochs.
-const CONFIRMED_PAGES: u64 = 3;
 
 /// By page and kind.
 #[derive(Default)]
@@ -26,14 +25,17 @@ impl Unwritten {
         self.0.first_key_value().map(|(&(page, kind), contents)| (FileId { kind, page }, contents.clone()))
     }
 
+    fn is_over_limit(&self) -> bool {
+        self.0.len() > MAX_UNSYNCED_FILES
+            || self.0.values().map(|it| it.len()).sum::<usize>() > MAX_UNSYNCED_BYTES
+    }
+
     /// Gives up the newest files before page `end` until the rest are within the limits. Those are then missing.
     pub fn trim(&mut self, end: u64) {
-        let Some(first) = self.oldest().map(|(id, _)| id.page + CONFIRMED_PAGES) else { return };
-        let mut bytes: usize = self.0.values().map(|contents| contents.len()).sum();
-        while (bytes > MAX_UNSYNCED_BYTES || self.0.len() > MAX_UNSYNCED_FILES)
-            && let Some(&key) = self.0.keys().rfind(|(page, _)| (first..end).contains(page))
+        while self.is_over_limit()
+            && let Some(&key) = self.0.keys().rfind(|(page, _)| *page < end)
         {
-            bytes -= self.0.remove(&key).map_or(0, |contents| contents.len());
+            self.0.remove(&key);
         }
     }
 }
@@ -44,7 +46,13 @@ impl Archive {
         self.unwritten.lock().0.get(&(id.page, id.kind)).cloned()
     }
 
-    /// Whether any file of these pages does.
+    /// Whether it is a witness's, and so many do that its forest must wait.
+    pub fn is_clogged(&self) -> bool {
+        let is_bound = self.shelf.lock().is_bound();
+        is_bound && self.unwritten.lock().is_over_limit()
+    }
+
+    /// Whether any file of these pages waits.
     pub fn has_unwritten(&self, pages: Range<u64>) -> bool {
         self.unwritten.lock().0.keys().any(|(page, _)| pages.contains(page))
     }

@@ -241,7 +241,9 @@ impl Shared {
         }
         self.write_again();
         // A page that a view holds in memory never counts as missing, so it must go on counting as unwritten.
-        archive.unwritten.lock().trim(page.saturating_sub(1));
+        if !archive.shelf.lock().is_bound() {
+            archive.unwritten.lock().trim(page.saturating_sub(1));
+        }
         let mut backlog = self.backlog.lock();
         backlog.files.extend(written);
         // A start from a later checkpoint would not make the unwritten pages again.
@@ -256,7 +258,7 @@ impl Shared {
     fn write_again(&self) {
         let (archive, oldest) = (&self.archive, || self.archive.unwritten.lock().oldest());
         while let Some((id, contents)) = oldest() {
-            let is_due = id.page >= archive.oldest(id.kind);
+            let is_due = !archive.may_delete(id);
             if is_due && archive.write_made(id, &contents).is_err() {
                 return;
             }

@@ -9,6 +9,7 @@ pub mod lifeline;
 mod ports;
 pub(crate) mod probe;
 pub(crate) mod process;
+mod releasing;
 mod spec;
 
 use std::collections::BTreeSet;
@@ -57,6 +58,7 @@ pub struct Cluster {
     liars: BTreeSet<usize>,
     /// The exchange's nodes, then the relays, then the witnesses.
     processes: Mutex<Vec<Process>>,
+    _releasing: Option<tickproof_ops::Background>,
     _ports: Ports,
     _lock: File,
 }
@@ -97,7 +99,9 @@ impl Cluster {
         };
         let operator = Operator::load(dir.join("operator.toml"))?;
         earlier::complete(&dir, &mut layout, &mut ports, &operator)?;
+        let release = |seconds| releasing::start(&dir.join("operator.toml"), Duration::from_secs(seconds));
         let cluster = Self {
+            _releasing: layout.topology.retention_s.map(release).transpose()?,
             feed_file: fs::read_to_string(dir.join("feed.toml"))?.parse()?,
             operator,
             liars: spec.liars.keys().copied().collect(),

@@ -2,17 +2,30 @@
 
 use std::time::Duration;
 
+use futures_util::future::OptionFuture;
 use tickproof_core::Feed;
+use tickproof_exchange::Operator;
 use tickproof_feed::{Visit, inspect_archive};
 
 use super::{MAX_LAG, Node};
 
-pub const ABSENT: &str = "the feed has no archive, so a restore can lose trades, and past days cannot be queried: \
-    run `tickproof archive set`, or `tickproof archive decline`";
-
-/// Adds to the archive's row whatever would keep a restore from relying on it. Gives how many files it lacks for good.
-pub async fn examine(node: &mut Node, feed: &Feed) -> Option<u64> {
-    check(node, feed).await.unwrap_or_else(|problem| {
+/// Adds to the archive's row whatever would keep a restore from relying on it. Gives how many files it lacks for good. Only
+/// the `operator` can tell whether those were given up.
+pub async fn examine(node: &mut Node, feed: &Feed, operator: Option<&Operator>) -> Option<u64> {
+    let examined = async {
+        let lacks = check(node, feed).await?;
+        let lost =
+            OptionFuture::from(operator.filter(|_| lacks.is_some()).map(Operator::lost_at_archive)).await;
+        match lost.transpose().map_err(|error| format!("{error:#}"))?.filter(|lost| !lost.is_empty()) {
+            Some(lost) => Err(format!(
+                "it lacks {}, which it cannot fetch: copy their packs from a backup, or give them up with `tickproof \
+                 archive release`",
+                lost.describe_gap(feed)
+            )),
+            None => Ok(lacks),
+        }
+    };
+    examined.await.unwrap_or_else(|problem| {
         node.problem =
             node.problem.take().into_iter().chain([problem]).reduce(|all, next| format!("{all}; {next}"));
         None

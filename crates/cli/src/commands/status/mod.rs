@@ -10,14 +10,17 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use futures_util::future::OptionFuture;
 use futures_util::{StreamExt, stream};
 use serde::Serialize;
 use tickproof_core::{Delegation, Epoch, FeedFile, Keyring, SignedHead};
 use tickproof_exchange::{Operator, ProgressStatus};
 use tickproof_feed::wire::endpoint;
 use tickproof_feed::{CallError, Fork, Report};
+use tickproof_forest::PAGE_EPOCHS;
 
 use self::members::{Member, Members};
+use super::archive::describe_kept;
 use crate::show::{harmless, table};
 use crate::survey::{MAX_CALLS, survey, with_newest_list};
 use crate::trial::{Failure, try_relay};
@@ -71,6 +74,11 @@ struct Status {
     /// How the publishers stand that must report their progress.
     #[serde(skip_serializing_if = "Option::is_none")]
     progress: Option<ProgressStatus>,
+    /// The first epoch that no member or witness may delete, and the same in words.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    kept_until_epoch: Option<u64>,
+    #[serde(skip)]
+    kept: Option<String>,
     warnings: Vec<String>,
     /// Whether the feed itself is late, so that no relay is to blame.
     #[serde(skip)]
@@ -139,15 +147,17 @@ pub async fn run(args: Args) -> Result<()> {
         let read = |path: PathBuf| std::fs::read(&path).with_context(|| path.display().to_string());
         status.try_relays(&file, args.tls_ca.map(read).transpose()?.as_deref()).await;
     }
-    match status.nodes.iter_mut().find(|node| node.role == "archive") {
-        Some(node) => status.archive_lacks = archive::examine(node, &file.feed).await,
-        None if operator.is_some_and(|it| !it.has_declined_archive()) => {
-            status.warnings.push(archive::ABSENT.into())
-        }
-        None => {}
+    let led = operator
+        .as_ref()
+        .filter(|_| status.members.iter().any(|member| member.leading && member.missing_files.is_some()));
+    if let Some(node) = status.nodes.iter_mut().find(|node| node.role == "archive") {
+        status.archive_lacks = archive::examine(node, &file.feed, led).await;
     }
     let newest = status.nodes.iter().filter_map(|node| Some(node.head?.head)).max_by_key(|head| head.epoch);
     status.warnings.extend(progress::warnings(status.progress.as_ref(), newest.as_ref(), &file.feed));
+    let keeping = OptionFuture::from(led.map(Operator::keeping)).await.and_then(Result::ok);
+    status.kept_until_epoch = keeping.as_ref().map(|keeping| keeping.page * PAGE_EPOCHS);
+    status.kept = keeping.map(|keeping| describe_kept(&keeping, &file.feed));
     status.gather_warnings();
     let printed = if args.json { outln!("{}", serde_json::to_string(&status)?) } else { status.print() };
     // The exit code stands even if nobody reads.
@@ -317,6 +327,7 @@ impl Status {
             ]
         });
         table(["NODE", "ADDRESS", "EPOCH", "DEPTH", "FOLLOWERS", "MISSING FILES", "STATE"], rows)?;
+        self.kept.iter().try_for_each(|kept| outln!("{kept}"))?;
         self.gap.iter().try_for_each(|gap| outln!("the history has a gap: no member has {gap}"))?;
         self.archive_lacks.iter().try_for_each(|files| {
             outln!("the archive lacks {files} history files that the members no longer have")

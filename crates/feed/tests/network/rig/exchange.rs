@@ -10,8 +10,9 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tempfile::TempDir;
 use tickproof_core::*;
+use tickproof_feed::wire::Keepers;
 use tickproof_feed::{Credentials, Holder, Limits, Server};
-use tickproof_forest::{Batch, Forest, Retention, View};
+use tickproof_forest::{Batch, Forest, Kept, Retention, View};
 use tickproof_ops::Registry;
 
 pub const MEMBERS_SECRET: [u8; 32] = [4; 32];
@@ -153,6 +154,12 @@ impl Exchange {
             .iter()
             .flatten()
             .for_each(|(server, _)| server.set_upstreams(upstreams.to_vec()));
+    }
+
+    /// Has the members say what the witnesses at these addresses must keep.
+    pub fn keep(&self, kept: Kept, witnesses: &[&str]) {
+        let keepers = Keepers { kept, witnesses: witnesses.iter().map(|it| it.to_string()).collect() };
+        self.inner.nodes.lock().iter().flatten().for_each(|(server, _)| server.set_keepers(keepers.clone()));
     }
 
     pub fn kill(&self, node: usize) {
