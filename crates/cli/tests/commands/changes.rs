@@ -8,9 +8,9 @@ use rustix::process::Signal;
 use serde_json::Value;
 use tickproof_core::FeedFile;
 use tickproof_exchange::{Operator, Topology};
-use tickproof_lab::cluster::{Node, Ports};
+use tickproof_lab::cluster::{Node, Ports, Spec};
 
-use crate::support::{MEMBERS, Network, wait_until};
+use crate::support::{MEMBERS, Network, WITNESS, wait_until};
 
 fn feed_file(network: &Network) -> FeedFile {
     fs::read_to_string(network.feed_path()).unwrap().parse().unwrap()
@@ -76,12 +76,21 @@ fn a_malformed_address_is_bad_input() {
 #[ignore = "long"]
 fn status_names_a_member_that_lacks_history_and_a_replacement_that_was_given_up() {
     let ports = &mut Ports::new(None);
+    let feeds = [(); 3].map(|()| ports.take().unwrap());
     let hide_feeds = |topology: &mut Topology| {
-        topology.exchange.iter_mut().for_each(|node| node.feed_listen = Some(ports.take().unwrap()))
+        topology
+            .exchange
+            .iter_mut()
+            .zip(&feeds)
+            .for_each(|(node, feed)| node.feed_listen = Some(feed.clone()))
     };
-    let network =
-        Network::with_topology(|spec| (spec.relays, spec.witnesses, spec.epoch_ms) = (0, 0, 20), hide_feeds);
+    // Only the witness finds them, and it then stops answering.
+    let script = format!("exec \"$@\" --upstream {}", feeds.join(" --upstream "));
+    let launcher = vec![["sh", "-c", &script, "sh"].map(String::from).into()];
+    let change = |spec: &mut Spec| (spec.relays, spec.epoch_ms, spec.witness_launchers) = (0, 20, launcher);
+    let network = Network::with_topology(change, hide_feeds);
     network.pass_pages(8);
+    network.pause(WITNESS).unwrap();
     network.wipe(Node::Exchange(2)).and_then(|()| network.restart(Node::Exchange(2))).unwrap();
     let report = wait_for_warning(&network, "it has yet to fetch");
     let missing = |member: usize| report["members"][member]["missing_files"].as_u64();
