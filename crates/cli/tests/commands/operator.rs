@@ -27,11 +27,11 @@ fn relay(dir: &Path, address: &str, flags: &[&str]) -> Run {
 fn init_exchange_and_relay_make_a_network_by_hand() {
     let (folder, mut ports) = (tempfile::tempdir().unwrap(), Ports::new(None));
     let (dir, mut address) = (folder.path(), || ports.take().unwrap());
-    let (first, second) = (address(), address());
+    let (first, second, witness) = (address(), address(), address());
     let nodes: String = (0..3)
         .map(|_| format!("[[exchange]]\naddress = {:?}\nfeed = {:?}\n", address(), address()))
         .collect();
-    fs::write(dir.join("topology.toml"), format!("relays = [{first:?}]\n{nodes}")).unwrap();
+    fs::write(dir.join("topology.toml"), format!("relays = [{first:?}]\nwitnesses = [{witness:?}]\n{nodes}")).unwrap();
     let init = || tickproof(dir, &["init", "--topology", "topology.toml", "--dir", "."]);
     init().succeeds();
     let feed = fs::read(dir.join("feed.toml")).unwrap();
@@ -46,6 +46,7 @@ fn init_exchange_and_relay_make_a_network_by_hand() {
     let exchange = |node| tickproof(dir, &["exchange", "--config", &format!("exchange-{node}/node.toml")]);
     let mut running = Vec::from_iter((0..3).map(exchange));
     running.extend([relay(dir, &first, &[]), relay(dir, &second, &["--upstream", &first])]);
+    running.push(relay(dir, &witness, &["--credentials", "witness-0.toml"]));
     let ledger = Ledger::new(dir, 1000);
     ledger.publish(&["trades.csv"]).succeeds();
     ledger.check_watch(&mut watch(dir, &[second], &[]));
