@@ -31,7 +31,8 @@ fn init_exchange_and_relay_make_a_network_by_hand() {
     let nodes: String = (0..3)
         .map(|_| format!("[[exchange]]\naddress = {:?}\nfeed = {:?}\n", address(), address()))
         .collect();
-    fs::write(dir.join("topology.toml"), format!("relays = [{first:?}]\nwitnesses = [{witness:?}]\n{nodes}")).unwrap();
+    fs::write(dir.join("topology.toml"), format!("relays = [{first:?}]\nwitnesses = [{witness:?}]\n{nodes}"))
+        .unwrap();
     let init = || tickproof(dir, &["init", "--topology", "topology.toml", "--dir", "."]);
     init().succeeds();
     let feed = fs::read(dir.join("feed.toml")).unwrap();

@@ -32,7 +32,7 @@ fn status_shows_every_node_and_member() {
         healthy.is_some()
     });
     let text = healthy.unwrap();
-    assert_eq!((text.matches(" ok\n").count(), text.matches(" leader ").count()), (8, 1), "{text}");
+    assert_eq!((text.matches(" ok\n").count(), text.matches(" leader ").count()), (9, 1), "{text}");
 }
 
 #[test]

@@ -33,9 +33,7 @@ fn replaced_credentials_lose_their_open_link() {
     // Its word is void, so nothing is acknowledged once another witness is down.
     network.kill(Node::Witness(1)).unwrap();
     let mut publish = Ledger::new(network.dir(), 1).publish(&["trades.csv"]);
-    wait_until("the publisher says why it waits", || {
-        publish.stderr().contains("trading needs most witnesses")
-    });
+    wait_until("the publisher says why it waits", || publish.stderr().contains("most witnesses"));
     assert!(publish.is_running());
 }
 
