@@ -11,6 +11,7 @@ use pyo3::create_exception;
 use pyo3::exceptions::{PyException, PyValueError};
 use pyo3::prelude::*;
 use pyo3::types::PyTuple;
+use tickproof_client::First;
 use tickproof_publisher::{
     Ack, Acks, KindCodes, LastPosition, Mismatch, Published, Publisher, PublisherFile, RowNotes, RowRules,
     Start, TradeBatch, look_up,
@@ -174,7 +175,16 @@ impl Outbox {
     }
 
     /// Queues all of the rows or, with an error, none.
-    fn send(&self, py: Python<'_>, rows: &Bound<'_, PyAny>, position: Option<&[u8]>) -> PyResult<Vec<Acked>> {
+    fn send(
+        &self,
+        py: Python<'_>,
+        rows: &Bound<'_, PyAny>,
+        position: Option<&[u8]>,
+        through: Option<&str>,
+    ) -> PyResult<Vec<Acked>> {
+        let through_ns = through.map(|text| text.parse().and_then(First::time_ns)).transpose();
+        let through_ns =
+            through_ns.map_err(|error| PyValueError::new_err(format!("complete_through: {error}")))?;
         self.wait(py, |_| true)?;
         let (mut checked, mut columns, mut fields) = (TradeBatch::default(), Default::default(), Vec::new());
         let refusal = |(row, fault)| match fault {
@@ -215,8 +225,13 @@ impl Outbox {
             state.queue.back_mut().expect("one was just added").push_as(kind, &trade);
             state.queued += 1;
         }
-        if let Some(position) = position.filter(|_| published.finish().is_ok()) {
+        let is_past_published = published.finish().is_ok();
+        if let Some(position) = position.filter(|_| is_past_published) {
             state.last_batch().set_position(position);
+            state.noted += 1;
+        }
+        if let Some(time_ns) = through_ns.filter(|_| is_past_published) {
+            state.last_batch().complete_through(time_ns);
             state.noted += 1;
         }
         self.shared.filled.notify_one();

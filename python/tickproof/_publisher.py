@@ -5,12 +5,14 @@ from __future__ import annotations
 import os
 import warnings
 from collections.abc import Iterable, Iterator, Mapping, Set
+from datetime import datetime
 from functools import lru_cache
 from itertools import repeat
 from os import PathLike
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 from ._amend import AmendAck, amend
+from ._client import time_text
 from ._native import Outbox, PublishError, is_status
 from ._tables import by_name, column_values, described, find, is_frame, names_of, warn_of, with_columns
 
@@ -90,7 +92,13 @@ class Publisher:
         """For a source that can count rows: returns how many rows the stream has. Send those after them."""
         return self._open.skip_published()
 
-    def send(self, rows: Rows, *, position: bytes | str | None = None) -> list[Ack]:
+    def send(
+        self,
+        rows: Rows,
+        *,
+        position: bytes | str | None = None,
+        complete_through: datetime | str | int | None = None,
+    ) -> list[Ack]:
         """Queues all of `rows` or none, and returns the acknowledgements that have come since the last call.
 
         A row has `symbol`, `price`, `qty` and optionally `side` and `ref`: by name, in any case, if it has
@@ -101,6 +109,10 @@ class Publisher:
 
         `position` says where the source stands after these rows, which may be none, and commits with them. It
         has up to 1,024 bytes, and text is stored as UTF-8.
+
+        `complete_through` says that no later row is from before this time of the source's clock. It is a
+        datetime with a zone, RFC 3339 text or Unix nanoseconds. Give it several times a second, even with
+        no rows.
 
         If Ctrl-C comes too late to hold the rows back, later sends are refused, lest they double them.
         """
@@ -113,7 +125,7 @@ class Publisher:
         returned: list[list[tuple[int, int, int, int, int]]] = []
         try:
             # No signal's handler can run between the call and the keeping of its result.
-            returned.extend(map(self._open.send, [fields], [encoded]))
+            returned.extend(map(self._open.send, [fields], [encoded], [time_text(complete_through)]))
             return [Ack(*ack) for ack in returned[0]]
         except BaseException:
             self._was_send_interrupted |= bool(returned)

@@ -227,7 +227,7 @@ fn progress_outlives_a_failover_a_cold_start_and_a_backup_from_before_it() {
 
     network.pass_pages(2);
     let all = [&MEMBERS[..], &[Node::Relay(0)]].concat();
-    all.iter().for_each(|node| network.stop(*node).unwrap());
+    network.kill_together(&all).unwrap();
     all.iter().for_each(|node| network.restart(*node).unwrap());
     next_result(&mut live, "kept_up");
 
