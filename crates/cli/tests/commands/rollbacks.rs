@@ -1,5 +1,7 @@
 //! Subscribers through restarts of a whole network, and through a rollback of its disks that nothing shows.
 
+mod register;
+
 use std::fs;
 use std::path::Path;
 
