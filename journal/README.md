@@ -98,6 +98,7 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | [browser](browser.md) | A committed WebAssembly build, with trades handed over as a table |
 | [timelines](timelines.md) | Each result belongs to one history |
 | [stints](stints.md) | Every signature names the exchange's last stop, so that any rollback is told |
+| [register](register.md) | Nothing is signed until most witnesses have recorded it |
 | [proven-runs](proven-runs.md) | A start is from cold unless most members are known not to be rolled back |
 | [fronts](fronts.md) | Working behind web servers, proxies, balancers and containers |
 | [kinds-of-trade](kinds-of-trade.md) | Each kind of trade has lanes and a market of its own |

@@ -1,5 +1,7 @@
 # Members that were restored with their memory began no stint
 
+Superseded by [the register](../register.md), which stops such members without a clock.
+
 **Found by** a model that read the journal.
 
 **Cause.** A running leader took only a delay of 5 s for a stop, because an election also delays the feed.

@@ -252,8 +252,9 @@ impl<'a> Worker<'a> {
                 self.builder.order(contents)?;
                 0
             }
-            // 4. The leader has committed a head that a majority built (`history_guard`). From here on no crash, lost disk
-            //    or new build changes it. A node that built another stops, with nothing of it signed or on disk.
+            // 4. Most witnesses have marked the `Seal` meanwhile (`register`), and the leader has committed a head that a
+            //    majority built (`history_guard`). From here on no crash, lost disk, rollback or new build changes it.
+            //    A node that built another stops, with nothing of it signed or on disk.
             Step::Recorded(epoch, head) => self.covered_by(epoch, head)?,
         };
         for _ in 0..recorded {

@@ -1,0 +1,60 @@
+# Nothing is signed until most witnesses have recorded it
+
+This supersedes [proven-runs](proven-runs.md), and the watch on the clocks in [stints](stints.md).
+
+## The problem
+
+Members signed before anything outside them knew. Members that went back together could not tell, so every guard inferred the rollback from something else: the age of a process, a leap of the clocks, or the relays' heads at a cold start.
+Each left a case open. The last one [could not be closed from within](bugs/restored-memory-begins-no-stint.md): members that are restored with their memory and their clocks have exactly the inputs of members to which nothing has happened.
+
+## The choice
+
+Each witness syncs a term and a mark, and the leader records a head only once most hold a mark of its `Seal`. [The manual](../docs/exchange-safety.md#the-register) has the rules.
+Certificate Transparency's Sunlight locks its checkpoint in an outside store for the same reason.
+
+The model came first. It calls the witness's own step and the leader's own rules. Each simpler rule below breaks a promise in it, by a run of at most 14 steps.
+
+| Simpler rule | What goes wrong |
+|---|---|
+| Marks are unsigned | One lying witness shows a high term, and so hides the honest marks from a starting member |
+| A mark is only a place in the log | A leader that is restored with its memory writes another entry there |
+| An offer replaces whatever mark is there | The same leader never looks at the original's mark |
+| Witnesses have no identities | An erased one and a slow one make a majority that has seen nothing |
+| The first set of identities needs only a majority | The same, after a rollback to before the first mark |
+| A set of witnesses changes in one step | Rolled-back members seat the new witness, and go on with it and the slow one |
+| Snapshots are made of what is committed, or are compared by index | A mark of the other history passes for contained |
+| A joint membership is not marked | The replaced member and an old disk make a second exchange |
+| A starting member hears two witnesses | The one that has forgotten is among them |
+| A member trusts what it has applied | Its entries are replaced under it |
+
+The cases as built have from 8,000 to 8.1 million states. Those of the quick tier take a few seconds, and the two long ones about 10 and 50 s.
+Three things made that small enough: one member stands for all that go back together, signing is never put off, and two witnesses are interchangeable. Before the last two, the largest case had 17.6 million states.
+Snapshots cost no state at all, since the latest possible snapshot is the worst.
+
+## What the model found
+
+- **A liar could stop a deposed leader with a false alarm.** It showed the successor's genuine mark with the old term, which read as a rollback. A mark's term now counts as a term.
+- **A liar can force a recovery** if a member's disk was also rolled back: it hides a mark that only it holds from the starting member, and shows it to the next leader. Nothing was signed under that mark, so this costs only time, and it stays.
+
+## Other choices
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| Who signs a term | The signing key. The root key certifies it, its serial gives the timeline, and every `node.toml` of 0.5.0 can open it | A member's TLS certificate. Witnesses do not know that authority, so an upgrade would have needed new files for every node |
+| A key that has leaked | A witness refuses keys before that of its mark | Refusing keys before that of its term. A starting member may sign with a key that is never committed |
+| Where the hash begins | At the first `Seats` entry | At the snapshot: members of 0.5.0 made theirs at different entries. At each term: two histories can share a term's entries |
+| Whether a term can be raised twice | Yes, so a lost answer needs no election. The named mark already tells two leaders of one term apart | Only once, which also would not stop a leader that is restored with its memory |
+| The register's file | Four blocks, changed in place with one sync | Replacing it, which takes two syncs, needs room, and waits for the file system's journal. Two blocks, with which a damaged one passes for a torn write and the register goes back unnoticed |
+| The register's link | Its own, which reaches the register's thread only after a genuine offer | The feed's calls, which run at low priority and share their allowance with every stranger |
+| When to mark | After the `Seal` is committed | When it is proposed. That would hide one more commit, but a mark could then name an entry that intact disks lose |
+
+## Wrong guesses
+
+- Fencing the marks seemed enough for a recovery. But an epoch that was marked before the fence can still be signed and synced after the recovery has read the witnesses, and be acknowledged. So a closed witness also confirms nothing of that timeline.
+- The check on applied entries was first meant for the log's truncation. openraft never gets there: it takes any entry at or below its commit index for a match. The check is now on the leader's requests.
+- Marks of earlier timelines were first ignored by the key's timeline. But the 1,024th rotation changes that without a recovery, so the log keeps the timeline of its last recovery.
+
+## Tests
+
+`rollbacks::register` runs real processes. For a restore of memory it pauses the members, lets others go on from their disks at their addresses, and then wakes the first. No virtual machine was restored.
+The model has one timeline, so closing one rests on those tests.
