@@ -51,7 +51,8 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | [own-keys](own-keys.md) | New keys are kept from replaced members |
 | [narrow-leader](narrow-leader.md) | The lead moves to a line that proves wider |
 | [amending-at-the-exchange](amending-at-the-exchange.md) | How a repeated amendment is recognised, and busts under load |
-| [keeping-for-the-archive](keeping-for-the-archive.md) | Members keep what the archive lacks |
+| [keeping-for-the-archive](keeping-for-the-archive.md) | Members keep what the archive lacks. Superseded by the next |
+| [one-number](one-number.md) | One entry of the log permits deletion, witnesses replay, and a recovery refuses a gap |
 | [proven-files](proven-files.md) | A folder reads only files of its own history |
 | [streams-outlive-the-members](streams-outlive-the-members.md) | Each epoch carries its streams' names and positions, encrypted |
 | [telling-repeated-runs](telling-repeated-runs.md) | How a repeated run is told from a new one |

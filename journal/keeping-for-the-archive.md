@@ -1,5 +1,7 @@
 # Members keep what the archive lacks
 
+Superseded by [one-number](one-number.md).
+
 A member used to delete by its retention alone, so the archive had to fetch each file in time. It also never fetched the files that it would keep for an outage.
 
 Now a member has one edge for each kind of file. It keeps all from that edge on, and fetches all that it lacks from there. Three things move the edge back: its own outages, the outages that other members tell it of, and the first file that the archive lacks.

@@ -47,10 +47,10 @@ impl Operator {
     }
 
     /// Lets the pages expire that both the archive and a finished backup hold. The backup's log starts at `view`. An error
-    /// says why that is not all of them.
+    /// says why that is not all of them. A feed with no archive releases nothing so.
     pub(crate) async fn release_backed_up(&self, view: &View) -> Result<()> {
-        let (keeping, archive) = self.keeping_and_archive().await?;
-        let (archive, end) = (archive.context("the feed has no archive")?, view.end().0 / PAGE_EPOCHS);
+        let (keeping, Some(archive)) = self.keeping_and_archive().await? else { return Ok(()) };
+        let end = view.end().0 / PAGE_EPOCHS;
         let (mut holdings, until) = (self.archive_holdings(&archive, end).await?, Instant::now() + LAG_TIME);
         while holdings.end < end && Instant::now() < until {
             sleep(POLL).await;

@@ -107,15 +107,16 @@ fn cut_off_from(node: &Recovery, own: &View) -> Option<Arc<View>> {
     node.left.lock().clone().filter(|_| is_cut_off)
 }
 
-/// Whether the log has to step back to `head`, since a missing page keeps its files from being proven. It never drops
-/// a file of trades that has come, so then the gap stays.
+/// Whether the log has to step back to `head`, since a missing page keeps its files from being proven. It drops a file of
+/// trades that has come only if the other witnesses [show](reach) that those were not acknowledged. Otherwise the gap stays.
 pub(crate) fn is_cut_off(node: &Recovery, head: &Head) -> bool {
     let is_later = |id: &FileId, kind| id.kind == kind && id.page >= head.epoch.next().0 / PAGE_EPOCHS;
     node.outlet.view().is_some_and(|own| {
         let archive = own.archive();
         cut_off_from(node, &own).is_some_and(|left| head.epoch >= left.end())
             && archive.missing(&own).iter().any(|id| is_later(id, Kind::Page))
-            && !archive.files().any(|id| is_later(&id, Kind::Trades) && archive.has(id))
+            && (reach::is_attested(&node.relays, |_| true)
+                || !archive.files().any(|id| is_later(&id, Kind::Trades) && archive.has(id)))
     })
 }
 

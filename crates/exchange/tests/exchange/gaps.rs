@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::atomic::Ordering;
 use std::{fs, thread};
 
+use tickproof_core::Epoch;
 use tickproof_exchange::{FileSet, NodeId};
 use tickproof_forest::{FileId, Forest, Kind, PAGE_EPOCHS, Retention};
 
@@ -110,6 +111,11 @@ fn with_a_retention_at(members: &[NodeId]) -> Cluster {
     }
     (0..3).for_each(|id| cluster.restart(id));
     wait_for_old_pages(&cluster);
+    cluster.runtime.block_on(cluster.operator().release(Epoch::MAX)).unwrap();
+    let first = FileId { kind: Kind::Trades, page: 0 };
+    eventually("it has expired", || {
+        members.iter().all(|id| !cluster.history(*id).contains_key(&first)).then_some(())
+    });
     cluster
 }
 
@@ -175,6 +181,7 @@ fn an_outage_that_outlasts_the_retention_expires_nothing_even_after_a_restore() 
     let path = cluster.dir.path().join("exchange-0/node.toml");
     fs::write(&path, format!("retention_s = 60\n{}", fs::read_to_string(&path).unwrap())).unwrap();
     cluster.restart(0);
+    cluster.keep_releasing();
     let page = cluster.stream("before").publish(1).epoch / PAGE_EPOCHS;
     let holds =
         |cluster: &Cluster, page| cluster.history(0).contains_key(&FileId { kind: Kind::Trades, page });
@@ -202,6 +209,7 @@ fn keeping_a_minute_at(members: &[NodeId]) -> Cluster {
     members.iter().for_each(|id| keep_a_minute(&cluster, *id));
     (0..3).for_each(|id| cluster.restart(id));
     cluster.wait_until_all_serve();
+    cluster.keep_releasing();
     cluster
 }
 

@@ -23,6 +23,7 @@ enum Rule {
     StepBackFromMemory,
     StepBackUnasked,
     StepBackOverFiles,
+    NeverOverFiles,
     /// The checks do not wait for a step back that is due.
     ChecksRaceTheStep,
 }
@@ -30,6 +31,8 @@ enum Rule {
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
 struct State {
     steady_pages: u8,
+    /// Whether the witnesses show that nothing after those was acknowledged.
+    is_attested: bool,
     /// The pages that the log has taken back.
     log: u8,
     /// How many of those, from the first on, it has yet to fetch. Each is proven by the next.
@@ -64,7 +67,9 @@ fn step(rule: Rule, state: State, next: &mut Vec<State>) -> Result<bool, &'stati
     let is_step_due = may_step_back
         && shown < log
         && missing > shown
-        && (missing == log || rule == Rule::StepBackOverFiles);
+        && (missing == log
+            || rule == Rule::StepBackOverFiles
+            || (state.is_attested && rule != Rule::NeverOverFiles));
     // A dead relay may also answer, with a new disk.
     let has_all_answers = plan.is_some() && (is_given_up || has_heard_frail || is_frail_dead);
     if shown > log || is_step_due {
@@ -74,7 +79,7 @@ fn step(rule: Rule, state: State, next: &mut Vec<State>) -> Result<bool, &'stati
             next.push(State { was_operator_told: true, ..state });
         } else if shown < log && !is_given_up {
             return Err(DROPPED);
-        } else if shown < log && missing < log {
+        } else if shown < log && missing < log && !state.is_attested {
             return Err(FILES_DROPPED);
         } else {
             next.push(State { log: shown, missing: shown, is_halted: true, ..state });
@@ -85,12 +90,20 @@ fn step(rule: Rule, state: State, next: &mut Vec<State>) -> Result<bool, &'stati
 
     let has_heads = shown <= log && (!is_step_due || rule == Rule::ChecksRaceTheStep);
     let branches = is_halted && has_all_answers && has_heads && !is_fetching;
-    // Once a later file has come, one of the two parts must stay outside the history.
-    if branches && is_given_up && missing > 0 && missing == log { Err(CUT_OFF) } else { Ok(branches) }
+    // Once a later file has come, one of the two parts must stay outside the history. It must not be the acknowledged one.
+    if branches && is_given_up && missing > 0 && (missing == log || state.is_attested) {
+        Err(CUT_OFF)
+    } else {
+        Ok(branches)
+    }
 }
 
 fn explore(rule: Rule) -> Result<(), &'static str> {
-    let starts = [0, 1].map(|steady_pages| State { steady_pages, ..State::default() });
+    let starts = [(0, false), (1, false), (0, true), (1, true)].map(|(steady_pages, is_attested)| State {
+        steady_pages,
+        is_attested,
+        ..State::default()
+    });
     let (mut seen, mut unexplored, mut ends) = (FxHashSet::default(), Vec::from(starts), Vec::new());
     while let Some(state) = unexplored.pop() {
         if seen.insert(state) && step(rule, state, &mut unexplored)? {
@@ -107,7 +120,8 @@ fn no_restart_signs_over_a_later_head_or_lets_a_relay_that_is_given_up_cut_the_o
     assert_eq!(explore(Rule::HaltOnlyInRecover), Err(SIGNED_OVER));
     assert_eq!(explore(Rule::StepBackUnasked), Err(DROPPED));
     assert_eq!(explore(Rule::StepBackOverFiles), Err(FILES_DROPPED));
-    for rule in [Rule::NeverStepBack, Rule::StepBackFromMemory, Rule::ChecksRaceTheStep] {
+    for rule in [Rule::NeverStepBack, Rule::NeverOverFiles, Rule::StepBackFromMemory, Rule::ChecksRaceTheStep]
+    {
         assert_eq!(explore(rule), Err(CUT_OFF), "{rule:?}");
     }
 }
