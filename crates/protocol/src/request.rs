@@ -341,6 +341,7 @@ mod tests {
         let holes = Some(Holes { train: 3, missing: 0x81 });
         let want = Want {
             counter: 7,
+            revision: Revision::OLDEST,
             needs: Epoch(8),
             key_serial: 4,
             list_serial: Some(6),
