@@ -37,6 +37,7 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | [slow-and-far-members](slow-and-far-members.md) | A slow member costs no more than a dead one, and links use BBR only under loss |
 | [packs](packs.md) | History in packs, rare checkpoints, and what outages and idle symbols cost |
 | [whole-rows](whole-rows.md) | Only whole rows are published, and only the same rows are skipped |
+| [one-version-on-every-link](one-version-on-every-link.md) | Messages grow by tagged extensions, and 0.5.0 is the oldest peer |
 | [exchange-log](exchange-log.md) | Trades are replicated as they come, and a small seal ends the epoch |
 | [exchange-elections](exchange-elections.md) | Short election timeouts, and a publisher that asks every node |
 | [exchange-recovery](exchange-recovery.md) | A node distrusts its disk at every start |
