@@ -220,3 +220,59 @@ fn its_subscribers_are_told_to_upgrade_once_the_feed_signs_progress() {
         assert!(watch.events().iter().all(|event| event["event"] != "rejected"));
     }
 }
+
+#[test]
+#[ignore = "upgrade"]
+fn its_streams_outlive_a_restore_once_that_is_enabled() {
+    let Some(old) = &oldest() else { return };
+    let mut network = Network::start(old);
+    let operate = |network: &Network, program: &str, args: &[&str]| {
+        network.run(program, &[args, &["--operator", "operator.toml"]].concat()).succeeds()
+    };
+    let resume = |network: &Network, program: &str, file: &str, stream: &str, rows: u32| {
+        let rows = String::from_iter((0..rows).map(|row| format!("TIN,{row},1,{stream}\n")));
+        fs::write(network.dir.path().join("day.csv"), format!("symbol,price,qty,ref\n{rows}")).unwrap();
+        network.run(program, &["publish", "--to", file, "--stream", stream, "--resume", "day.csv"])
+    };
+    let resumes_at =
+        |run: Run, row: u32| assert!(run.succeeds().stderr().contains(&format!("resuming at row {row}\n")));
+    let restore = |network: &mut Network| {
+        for name in MEMBERS {
+            drop(network.running.remove(name));
+            fs::remove_dir_all(network.dir.path().join(name).join("data")).unwrap();
+        }
+        for name in MEMBERS {
+            network
+                .run(PROGRAM, &["restore", "--config", &format!("{name}/node.toml"), "--from", "backup"])
+                .succeeds();
+            network.launch(PROGRAM, name);
+        }
+        operate(network, PROGRAM, &["recover"]);
+    };
+    network.wait_until_serving(old, RELAYS[0]);
+    operate(&network, old, &["publishers", "add", "desk", "--out", "1.toml"]);
+    resume(&network, old, "1.toml", "monday", 3).succeeds();
+    operate(&network, old, &["publishers", "revoke", "desk"]);
+    // That ends a page, so a snapshot holds the revoked stream.
+    operate(&network, old, &["backup", "--to", "old backup"]);
+    for names in [&WITNESSES[..], &RELAYS, &MEMBERS] {
+        network.restart(PROGRAM, names);
+    }
+    operate(&network, PROGRAM, &["publishers", "add", "desk", "--out", "2.toml"]);
+    resumes_at(resume(&network, old, "2.toml", "monday", 5), 4);
+
+    operate(&network, PROGRAM, &["streams", "enable"]);
+    operate(&network, PROGRAM, &["backup", "--to", "backup"]);
+    resumes_at(resume(&network, PROGRAM, "2.toml", "monday", 9), 6);
+    restore(&mut network);
+    operate(&network, PROGRAM, &["publishers", "add", "desk", "--out", "3.toml"]);
+    resumes_at(resume(&network, PROGRAM, "3.toml", "monday", 10), 10);
+
+    // The rows between this backup and that step have no record.
+    fs::remove_dir_all(network.dir.path().join("backup")).unwrap();
+    fs::rename(network.dir.path().join("old backup"), network.dir.path().join("backup")).unwrap();
+    restore(&mut network);
+    operate(&network, PROGRAM, &["publishers", "add", "desk", "--out", "4.toml"]);
+    resumes_at(resume(&network, PROGRAM, "4.toml", "monday", 11), 11);
+    resume(&network, PROGRAM, "4.toml", "tuesday", 1).refuses("can only resume");
+}
