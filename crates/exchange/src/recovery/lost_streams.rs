@@ -10,17 +10,19 @@ use tickproof_forest::Unavailable;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
-use super::gone_files::are_gone;
 use crate::command::Command;
 use crate::ledger::{Change, Finding, RecordsKey};
 use crate::shared::Shared;
 
 /// What a publisher is told meanwhile.
 pub(crate) const READING: &str = "it leads, and is reading which streams the trades that a recovery took back belong to. If \
-    that does not end, start any member that is down";
+    that does not end, start any member or witness that is down";
 
 /// So many findings make an entry of under a megabyte.
 const FINDINGS_AT_ONCE: usize = 256;
+
+/// The pause before it reads again, while a file is missing.
+const FETCH_PAUSE: Duration = Duration::from_secs(1);
 
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 
@@ -53,11 +55,11 @@ async fn restore(shared: &Shared) -> Result<()> {
     let (view, key) =
         (shared.outlet.view().context("it is stopping")?, RecordsKey::new(&shared.vault.common));
     // The reading can take minutes. It ends early if this future is dropped, and `wanted` with it.
-    let (index, own, wanted) = (lost.index, view.clone(), Arc::new(()));
+    let (index, wanted) = (lost.index, Arc::new(()));
     let is_wanted = Arc::downgrade(&wanted);
     let read = move || {
         let mut missing = BTreeSet::new();
-        let records_of = |epoch: Epoch| match is_wanted.upgrade().map(|_| own.epoch(epoch))? {
+        let records_of = |epoch: Epoch| match is_wanted.upgrade().map(|_| view.epoch(epoch))? {
             Ok(signed) => match signed.body.streams() {
                 Some(encrypted) => key.decrypt(encrypted),
                 None => (!signed.body.has_trades()).then(Vec::new),
@@ -72,7 +74,11 @@ async fn restore(shared: &Shared) -> Result<()> {
     };
     let began = Instant::now();
     let (findings, missing) = spawn_blocking(read).await?;
-    if !missing.is_empty() && !are_gone(shared, &view, &missing).await {
+    // Only the operator gives a file up. Any other is on its way from a member or a witness.
+    let keeping = shared.ledger.lock().keeping();
+    let gaps = keeping.gaps.with_unproven();
+    if missing.iter().any(|id| id.page >= keeping.page && !gaps.contains(*id)) {
+        sleep(FETCH_PAUSE).await;
         return Ok(());
     }
     tracing::info!(took = ?began.elapsed(), "read the records of streams in the history that was taken back");

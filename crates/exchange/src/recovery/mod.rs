@@ -9,7 +9,6 @@ pub(crate) mod branch;
 pub(crate) mod checklist;
 mod checks;
 pub(crate) mod doubt;
-mod gone_files;
 pub(crate) mod history_guard;
 pub(crate) mod issues;
 pub(crate) mod known_relays;

@@ -15,6 +15,7 @@ pub struct Members {
     /// The history that none of them has.
     pub gap: Option<String>,
     pub witnesses: Vec<String>,
+    pub records_streams: Option<bool>,
     pub progress: Option<ProgressStatus>,
     /// Those that concern no one member.
     pub warnings: Vec<String>,
@@ -47,6 +48,7 @@ impl Members {
         let newest = answers.max_by_key(|status| (status.next_epoch, status.leading));
         let witnesses = newest.into_iter().flat_map(|it| it.witnesses.all()).collect();
         let progress = newest.and_then(|it| it.progress.clone());
+        let records_streams = newest.filter(|it| it.serving).map(|it| it.records_streams);
         if let Some(newest) = newest {
             let now_ns = u64::try_from(jiff::Timestamp::now().as_nanosecond()).unwrap_or(0);
             warnings.extend(silent_publishers(&newest.last_trades_ns, now_ns, warn_silence));
@@ -84,7 +86,14 @@ impl Members {
                 }
             };
         let rows = statuses.iter().zip(&inventories).map(row).collect();
-        Self { rows, gap: gap.map(|gap| gap.describe_gap(feed)), witnesses, progress, warnings }
+        Self {
+            rows,
+            gap: gap.map(|gap| gap.describe_gap(feed)),
+            witnesses,
+            records_streams,
+            progress,
+            warnings,
+        }
     }
 }
 

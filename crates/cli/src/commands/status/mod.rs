@@ -71,6 +71,9 @@ struct Status {
     /// The operator's relays that acknowledgements wait for.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     witnesses: Vec<String>,
+    /// Whether streams outlive a restore. That waits for other companies' upgrades, so it is no warning.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    records_streams: Option<bool>,
     /// How the publishers stand that must report their progress.
     #[serde(skip_serializing_if = "Option::is_none")]
     progress: Option<ProgressStatus>,
@@ -133,6 +136,7 @@ pub async fn run(args: Args) -> Result<()> {
     let mut status = Status {
         warnings: members.warnings,
         gap: members.gap,
+        records_streams: members.records_streams,
         witnesses: members.witnesses,
         progress: members.progress,
         nodes: roles.into_iter().zip(addresses).zip(reports).map(node).collect(),
@@ -334,6 +338,11 @@ impl Status {
         })?;
         if !self.witnesses.is_empty() {
             outln!("acknowledgements wait for most of the witnesses {}", self.witnesses.join(", "))?;
+        }
+        if self.records_streams == Some(false) {
+            outln!(
+                "streams would not outlive a restore: once every relay is upgraded, run `tickproof streams enable`"
+            )?;
         }
         self.progress
             .iter()
