@@ -18,6 +18,7 @@ Dropping a window needs no new message, works against 0.4.0 relays, and is alrea
 | Every relay, and the archive where that counts | Always, since it would otherwise end |
 
 The middle row keeps one dead relay in the list from holding the query up for ever.
-A query starts over at most once for each result, so refusals cannot make it loop. `SELECT *` never does, since its cursor ties a relay to nothing.
+A query starts over at most once for each result, so refusals cannot make it loop without results. But a relay can prove each empty bar before a deleted page, and refuse each time to go on: one query of 40,300 bars was refused 127 times in 0.2 s.
+So while the archive can help, the middle row holds only once a second. `SELECT *` never does, since its cursor ties a relay to nothing.
 
 **Cost.** The application sees the refusals, and the result comes later by their round trips and one first window.

@@ -86,7 +86,9 @@ impl<S: Source> Relay<S> {
                 seat.map(|()| None).map_err(|full| told(&want, full))
             }),
             (None, Some(_)) => self.take_seat(&want, user, false, now).map(|wait| {
+                // Trains are numbered from the clock, as TCP's bytes are, to keep them from those of the relay's last run.
                 let mut route = ByDatagram::new(tag, path);
+                route.train = self.queues.end().0 as u8;
                 if let Some(closed) = slot {
                     // A fragment of the closed lease may still be on its way, and must not join a train of this one.
                     if let Route::Datagrams(old) = &self.leases[closed as usize].route {

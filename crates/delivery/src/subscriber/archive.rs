@@ -7,6 +7,7 @@ use tickproof_core::Nanos;
 use super::Subscriber;
 use super::contact::Role;
 use super::query::Tracked;
+use crate::tuning::FIRST_STEPS;
 
 /// The archive has one turn after this many of the list's, so that one relay's word sends nobody there.
 const LISTED_TURNS: usize = 3;
@@ -26,6 +27,10 @@ impl Subscriber {
         let mut refused = self.queries.iter().filter(|it| !it.refused_by.is_empty() && self.turn.heeds(it));
         let archive =
             refused.find_map(|query| self.archive_for(query).filter(|it| !query.refused_by.contains(it)));
+        // A relay that has no feed answers no nonce, and so never gets as far as refusing a query of the past.
+        let lacks_time = steps as usize >= self.relays.count().min(FIRST_STEPS as usize - 1)
+            && self.queries.iter().any(|query| query.is_dated && query.due.is_none());
+        let archive = archive.or(self.relays.known().archive().filter(|_| lacks_time));
         archive.filter(|archive| !self.relays.is_shunned(archive, now)).cloned()
     }
 

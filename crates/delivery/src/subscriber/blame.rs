@@ -1,7 +1,7 @@
 //! Decides whose fault it is that something does not verify.
 //!
 //! Anyone on the path can damage a train, so a bad one counts as a loss. If its repair is bad too, the relay is asked by
-//! stream, and judged by that. The trains count against it only if it takes no connection.
+//! stream, and judged by that. If it takes no connection, it is avoided and not blamed.
 
 use tickproof_core::evidence::{Claim, Method};
 use tickproof_core::{Event, NEVER, Nanos, QueryId, Rejection, Timeline};
@@ -109,18 +109,20 @@ impl Subscriber {
 
     /// Call when a contact's connection has failed, or has had its time. Says whether that has settled a suspicion.
     pub(super) fn uphold_suspicion(&mut self, contact: usize, now: Nanos) -> bool {
-        self.contacts[contact]
-            .suspicion
-            .take()
-            .map(|rejection| self.blame(contact, *rejection, now))
-            .is_some()
+        let Some(rejection) = self.contacts[contact].suspicion.take() else { return false };
+        let reason = format!("it takes no connection, and its datagrams are false or damaged: {rejection}");
+        self.shun(contact, None, &reason, now);
+        true
     }
 
     fn blame(&mut self, contact: usize, rejection: Rejection, now: Nanos) {
-        let relay = self.contacts[contact].relay.clone();
-        self.relays.shun(&relay, rejection, now);
-        self.verifier.notify(Event::Rejected { relay, rejection });
+        self.verifier.notify(Event::Rejected { relay: self.contacts[contact].relay.clone(), rejection });
+        self.shun(contact, Some(rejection), &rejection.to_string(), now);
+    }
+
+    fn shun(&mut self, contact: usize, lie: Option<Rejection>, reason: &str, now: Nanos) {
+        self.relays.shun(&self.contacts[contact].relay, lie, now);
         self.note_no(contact, No::Itself, now);
-        self.leave(contact, &rejection.to_string(), now);
+        self.leave(contact, reason, now);
     }
 }

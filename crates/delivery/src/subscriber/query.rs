@@ -19,6 +19,10 @@ pub(super) struct Tracked {
     pub is_joining: bool,
     /// Whether it is new, and does not carry on from a place.
     pub starts_now: bool,
+    /// Whether it starts at a given time, which a relay may have deleted.
+    pub is_dated: bool,
+    /// Whether it has had a result on time.
+    pub was_live: bool,
     /// Whether relays are asked for it without `ON CHANGE`, since a home has been [far](super::contact::Contact::is_far).
     pub is_eager: bool,
     pub added_at: Nanos,
@@ -53,6 +57,8 @@ pub(super) struct Tracked {
     pub refusals: u32,
     /// The relays among those that have said that waiting will not help.
     pub refused_by: Vec<Arc<str>>,
+    /// When it last dropped its window because of those.
+    pub started_over_at: Nanos,
     /// Whether a relay has said that it has deleted history which the query needs, until the query has caught up.
     pub needs_old_history: bool,
 }
@@ -76,6 +82,8 @@ impl Tracked {
             due: None,
             is_joining: true,
             starts_now,
+            is_dated: !starts_now,
+            was_live: false,
             is_eager: false,
             added_at: now,
             at_home: AtHome::Unasked,
@@ -94,6 +102,7 @@ impl Tracked {
             is_aside: false,
             refusals: 0,
             refused_by: Vec::new(),
+            started_over_at: -NEVER,
             needs_old_history: false,
         }
     }

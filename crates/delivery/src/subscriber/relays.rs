@@ -34,8 +34,8 @@ pub(super) struct Relays {
     passing: Option<usize>,
     /// The list's turns since the preferred relay's last, for each transport.
     listed_turns: [u8; 2],
-    /// Each liar, with until when it is shunned and why.
-    liars: Vec<(Arc<str>, Nanos, Rejection)>,
+    /// Each that is shunned, with until when, and its lie. One whose path may be at fault has none, and is not reported.
+    liars: Vec<(Arc<str>, Nanos, Option<Rejection>)>,
     /// Those whose last connection failed, which has been reported.
     unreachable: Vec<Arc<str>>,
 }
@@ -255,9 +255,9 @@ impl Relays {
         self.is_rewound = true;
     }
 
-    pub fn shun(&mut self, relay: &Arc<str>, rejection: Rejection, now: Nanos) {
+    pub fn shun(&mut self, relay: &Arc<str>, lie: Option<Rejection>, now: Nanos) {
         self.liars.retain(|(liar, until, _)| liar != relay && now < *until);
-        self.liars.push((relay.clone(), now + SHUN, rejection));
+        self.liars.push((relay.clone(), now + SHUN, lie));
     }
 
     pub fn is_shunned(&self, relay: &Arc<str>, now: Nanos) -> bool {
@@ -265,9 +265,9 @@ impl Relays {
     }
 
     pub fn shunned(&self, now: Nanos) -> Vec<Shunned> {
-        let shunned = |(relay, until, rejection): &(Arc<str>, Nanos, Rejection)| {
+        let shunned = |(relay, until, lie): &(Arc<str>, Nanos, Option<Rejection>)| {
             let remaining = Duration::from_nanos(u64::try_from(until - now).ok()?);
-            Some(Shunned { relay: relay.clone(), reason: rejection.to_string(), remaining })
+            Some(Shunned { relay: relay.clone(), reason: (*lie)?.to_string(), remaining })
         };
         self.liars.iter().filter_map(shunned).collect()
     }

@@ -44,9 +44,8 @@ pub fn assert_safe(world: &World) {
             }
         }
         for (relay, rejection) in user.rejections() {
-            // One damaged datagram must count as a loss. The next cannot be told from a lie without a connection.
             assert!(
-                world.relays[relay].lies() > 0 || world.net.lines[relay].damaged.get(&number) > Some(&1),
+                world.relays[relay].lies() > 0,
                 "subscriber {number} blames honest relay {relay}: {rejection}"
             );
         }

@@ -1,7 +1,7 @@
 //! Subscribers ask the archive for what the relays have deleted, and for nothing else.
 
-use tickproof_core::{Event, Refusal};
-use tickproof_delivery::Choice;
+use tickproof_core::{Epoch, Event, Refusal};
+use tickproof_delivery::{Choice, Start};
 use tickproof_sim::World;
 use tickproof_sim::judge::assert_well;
 use tickproof_sim::net::Line;
@@ -80,4 +80,20 @@ fn the_application_is_told_if_it_is_silent() {
     let names_it =
         |event: &Event| matches!(event, Event::Unreachable { relay, .. } if Line::number_of(relay) == 2);
     assert!(world.users[0].events.iter().any(|(_, event)| names_it(event)));
+}
+
+#[test]
+fn a_query_of_the_past_gets_there_although_no_relay_can_tell_the_time() {
+    for listed in [1, 2, 60] {
+        let mut world = with_archive(listed);
+        freeze(&mut world, 0..listed);
+        let [live, past] = [&[VWAP], NO_QUERY].map(|queries| world.join(queries));
+        world.subscribe(past, VWAP, Start::At(Epoch(5)));
+        world.run(20_000);
+        assert_eq!(
+            [live, past].map(|user| world.users[user].results(0).is_empty()),
+            [true, false],
+            "{listed}"
+        );
+    }
 }

@@ -154,17 +154,16 @@ fn nor_for_late_trains_under_a_key_that_has_since_been_retired() {
     assert_well(&world);
 }
 
-/// A known issue: only a connection can tell that from a lie.
 #[test]
-#[should_panic(expected = "an honest relay is blamed")]
 fn nor_if_the_repairs_are_damaged_too() {
     let mut world = joined(1, false);
     damage(&mut world, 0.3, 5000);
     assert_eq!(blames(&world), 0, "an honest relay is blamed");
+    assert!(world.users.iter().all(|it| it.subscriber.stats(it.clock(world.now())).shunned.is_empty()));
 }
 
 #[test]
-fn a_liar_that_cannot_be_connected_to_is_left_in_time_and_blamed_for_its_datagrams() {
+fn a_liar_that_cannot_be_connected_to_is_left_in_time_although_its_datagrams_prove_nothing() {
     for mode in [Mode::Alter, Mode::Garbage] {
         let mut world = joined(2, false);
         world.exchange.trading = Trading::Few(40);
@@ -173,7 +172,7 @@ fn a_liar_that_cannot_be_connected_to_is_left_in_time_and_blamed_for_its_datagra
         assert_well(&world);
         assert!(never_stale(&world), "{mode}");
         for user in &world.users {
-            assert!(user.relay() == Some(1) && matches!(user.rejections()[..], [(0, _)]), "{mode}");
+            assert!(user.switches() == [(0, 1)] && user.rejections().is_empty(), "{mode}");
         }
     }
 }

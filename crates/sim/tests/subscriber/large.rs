@@ -233,8 +233,7 @@ fn a_late_fragment_joins_no_train_of_the_next_lease() {
 }
 
 #[test]
-#[should_panic(expected = "it has joined one")]
-fn known_issue_nor_one_of_a_relay_that_has_restarted() {
+fn nor_one_of_a_relay_that_has_restarted() {
     assert_eq!(unverified_after_new_leases(true), 0, "it has joined one");
 }
 

@@ -64,8 +64,27 @@ fn a_running_query_that_is_refused_asks_as_a_new_one_before_it_ends() {
             refuse(&mut world, 0..relays, None);
         }
         world.run(20_000);
-        assert_eq!(world.users[0].endings().len(), usize::from(refuses_new_ones));
+        assert_eq!(world.users[0].endings().len(), usize::from(refuses_new_ones && relays > 1));
         if refuses_new_ones { assert_safe(&world) } else { assert_well(&world) }
+    }
+}
+
+#[test]
+fn an_only_relay_can_refuse_a_new_query_but_not_end_a_live_one() {
+    for refusal in [Refusal::HistoryGone, Refusal::OverLimit, Refusal::Invalid, Refusal::Unauthorized] {
+        let mut world = started(DATAGRAMS, 1);
+        world.join(&[VWAP]);
+        world.run(2000);
+        refuse(&mut world, [0], Some((ANY, refusal)));
+        world.join(&[VWAP]);
+        world.run(120_000);
+        let [live, new] = [0, 1].map(|user| &world.users[user]);
+        assert_eq!([live, new].map(|user| user.endings().len()), [0, 1], "{refusal:?}");
+        assert!(live.was_stale() && (2..40).contains(&live.refusals().len()), "{:?}", live.refusals());
+        refuse(&mut world, [0], None);
+        world.run(20_000);
+        assert_safe(&world);
+        assert_current(&world, 0, 0);
     }
 }
 
