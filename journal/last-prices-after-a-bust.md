@@ -36,9 +36,15 @@ A board goes by lanes, because a table does not say how old a last price is. Pat
 ## What a relay needs
 
 A symbol that is amended after its last trade needs that notice until it trades again, and busts often come after the close. If the amendment lies in the last trade's page, it needs that page too.
+Relays therefore keep the notices of expired pages for 35 days, where they kept them for 27 hours, so that Monday's watchlists need no archive after a bust on Friday.
 A relay that lacks either refuses with `history_gone`, and the subscriber takes its first result from the archive.
 
 ## Checks
 
 The oracle's netted copy now starts at the genesis for these columns, and the random queries of all amendment tests keep them. Those markets are busy, so a bust seldom empties a page.
 `amendments::lasts` therefore adds thin markets in which runs of a symbol's newest trades are busted, and offers a true proof of the reported trades with every possible page stated.
+
+## The manual's recipes
+
+Every recipe read `trades`, so the settlement price above came to 5,050. They now read `amended_trades`, and `python/tests/test_busted_guides.py` runs them as printed.
+Changing the table was not enough for three kinds. A fixed interval needs `AS OF`, since busts come after its end. Bars and candles that were delivered must be asked for again. A database must apply `amended`.

@@ -9,6 +9,7 @@ from unittest import mock
 
 from audit.check.verdict import Promise
 from audit.folder import MILLISECOND, SECOND
+from audit.query import LASTS
 from audit.tests.story import QUERIES, SETTINGS, Story, amended
 
 NETTING = [replace(query, amended=True) for query in QUERIES["desk"]]
@@ -61,6 +62,22 @@ class Amendments(unittest.TestCase):
         self.assertEqual(broken(net), set())
         self.assertEqual(broken(lambda _: None), {Promise.EXACT})
         self.assertEqual(broken(lambda s: [net(s, index) for index in (1, 2)]), {Promise.EXACT})  # type: ignore[func-returns-value]
+
+    @mock.patch.dict(QUERIES, desk=[replace(NETTING[0], columns=LASTS), NETTING[1]])
+    def test_last_prices_pass_over_busts_and_take_corrections(self) -> None:
+        def show(story: Story, busted_close: str | None = None, last: str = "7") -> None:
+            tables = [
+                [("A", "-1.5", None), ("COPPER", "9100", None)],
+                [("A", "0.000000002", None), ("COPPER", "9100", None), ("ZINC", "3", None)],
+                [("A", "7", busted_close), ("COPPER", "9101", "9100"), ("ZINC", "3", None)],
+                [("A", last, last), ("COPPER", "9101", "9100"), ("ZINC", "3", "3")],
+            ]
+            for (_, fields), rows in zip(story.desk, tables, strict=False):
+                fields["rows"] = [dict(zip(("symbol", *LASTS), it, strict=True)) for it in rows]
+
+        self.assertEqual(broken(show), set())
+        self.assertEqual(broken(lambda s: show(s, busted_close="-1.5")), {Promise.EXACT})
+        self.assertEqual(broken(lambda s: show(s, last="0.000000002")), {Promise.EXACT})
 
     def test_a_repeat_is_refused_only_while_its_change_is_undone(self) -> None:
         up, down = ("1,2,", 10), ("2,1,x", 20)

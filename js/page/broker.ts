@@ -14,11 +14,19 @@ const EPOCH_MS = 100;
 const quoted = (symbol: string) => `'${symbol.replaceAll("'", "''")}'`;
 const watchlist = (symbols: string[]) =>
   `SELECT symbol, last, (last - prev_close) / abs(prev_close) * 100 AS change,
-   (last - open) / abs(open) * 100 AS since_open, volume FROM trades
+   (last - open) / abs(open) * 100 AS since_open, volume FROM amended_trades
    WHERE symbol IN (${symbols.map(quoted).join(", ")}) GROUP BY symbol SINCE '09:30 America/New_York' EVERY 500ms`;
-const candle = (symbol: string) =>
-  `SELECT open, high, low, close FROM trades WHERE symbol = ${quoted(symbol)} SINCE EACH ${CANDLE_MS / 1000}s EVERY 500ms`;
-const MOVERS = `SELECT symbol, close, (close - open) / abs(open) * 100 AS change FROM trades GROUP BY symbol
+const prices = (symbol: string) =>
+  `SELECT open, high, low, close FROM amended_trades WHERE symbol = ${quoted(symbol)}`;
+const candle = (symbol: string) => `${prices(symbol)} SINCE EACH ${CANDLE_MS / 1000}s EVERY 500ms`;
+const time = (ms: number) => quoted(new Date(ms).toISOString());
+/** Where a result's candle starts. */
+const startMs = ({ end_ns }: RowsResult) => (Math.ceil(toMs(end_ns) / CANDLE_MS) - 1) * CANDLE_MS;
+/** The candles from that of `fromMs` to the one before a result's, with the amendments up to that result. */
+const finished = (symbol: string, fromMs: number, result: RowsResult) =>
+  `${prices(symbol)} DURING ${time(fromMs)} TO ${time(startMs(result))}
+   EVERY ${CANDLE_MS / 1000}s AS OF ${time(toMs(result.end_ns))}`;
+const MOVERS = `SELECT symbol, close, (close - open) / abs(open) * 100 AS change FROM amended_trades GROUP BY symbol
    HAVING count >= 5 ORDER BY abs(change) DESC LIMIT 8 WINDOW 5m EVERY 1s`;
 
 /** One card, and the query that fills it. */
@@ -55,6 +63,8 @@ export class Broker {
   #watched = ["COPPER", "GOLD", "SILVER", "CRUDE", "WHEAT", "ZINC"];
   #chosen = "COPPER";
   #candles: Candle[] = [];
+  /** The query that redraws the finished candles after an amendment. */
+  #restating: number | undefined;
 
   constructor(
     private readonly client: Client,
@@ -92,9 +102,12 @@ export class Broker {
           );
         if (event.event === "rewritten" && card) card.last = undefined;
         if (event.event === "rewritten" && card === candles) this.#choose(this.#chosen);
+      } else if (event.query === this.#restating && "rows" in event) {
+        this.#addCandle(event);
       } else if (card && "rows" in event) {
         card.last = event;
         if (card === candles) this.#addCandle(event);
+        if (card === candles && event.restated?.length) this.#restate(event);
         // A result tells where the present is, so that the candles can start before it.
         if (candles.id === undefined)
           candles.ask(candle(this.#chosen), Math.max(event.epoch - (CANDLES * CANDLE_MS) / EPOCH_MS, 0));
@@ -147,12 +160,20 @@ export class Broker {
   #choose(symbol: string): void {
     [this.#chosen, this.#candles] = [symbol, []];
     this.#cards.candles.ask();
+    this.#restate();
+  }
+
+  #restate(result?: RowsResult): void {
+    if (this.#restating !== undefined) this.client.unsubscribe(this.#restating);
+    const fromMs = Math.min(...this.#candles.map(({ ms }) => ms));
+    const text = result && fromMs < startMs(result) ? finished(this.#chosen, fromMs, result) : undefined;
+    this.#restating = text === undefined ? undefined : this.client.subscribe(text).id;
   }
 
   /** A result replaces the candle that has its start. */
-  #addCandle({ start_ns, rows: [row] }: RowsResult): void {
-    const ms = toMs(start_ns!);
-    this.#candles = this.#candles.filter((it) => it.ms < ms && it.ms > ms - CANDLES * CANDLE_MS);
+  #addCandle(result: RowsResult): void {
+    const [ms, row] = [startMs(result), result.rows[0]];
+    this.#candles = this.#candles.filter((it) => it.ms !== ms && it.ms > ms - CANDLES * CANDLE_MS);
     if (!row?.open) return;
     this.#candles.push({
       ms,

@@ -11,17 +11,19 @@ import { hasClause, type Point, Results } from "./results.js";
 import { Table } from "./table.js";
 
 const EXAMPLES = {
-  "Live prices": "SELECT symbol, vwap, high, low, volume, count FROM trades GROUP BY symbol WINDOW 2s",
-  "Copper above 9,100": "SELECT * FROM trades WHERE symbol = 'COPPER' AND price > 9100 WINDOW 5m",
-  "VWAP per symbol": "SELECT symbol, vwap FROM trades GROUP BY symbol WINDOW 60s EVERY 1s",
-  "Large buys": "SELECT count, volume FROM trades WHERE side = 'buy' AND qty >= 100 WINDOW 10s",
+  "Live prices":
+    "SELECT symbol, vwap, high, low, volume, count FROM amended_trades GROUP BY symbol WINDOW 2s",
+  "Copper above 9,100": "SELECT * FROM amended_trades WHERE symbol = 'COPPER' AND price > 9100 WINDOW 5m",
+  "VWAP per symbol": "SELECT symbol, vwap FROM amended_trades GROUP BY symbol WINDOW 60s EVERY 1s",
+  "Large buys": "SELECT count, volume FROM amended_trades WHERE side = 'buy' AND qty >= 100 WINDOW 10s",
   Today:
-    "SELECT symbol, last, prev_close, high, low, volume FROM trades GROUP BY symbol SINCE '09:30 America/New_York' EVERY 1s",
-  "Forming candle": "SELECT close, open, high, low, volume FROM trades WHERE symbol = 'COPPER' SINCE EACH 1m",
+    "SELECT symbol, last, prev_close, high, low, volume FROM amended_trades WHERE symbol IN ('COPPER', 'GOLD', 'SILVER', 'ZINC') GROUP BY symbol SINCE '09:30 America/New_York' EVERY 1s",
+  "Forming candle":
+    "SELECT close, open, high, low, volume FROM amended_trades WHERE symbol = 'COPPER' SINCE EACH 1m",
   "Top ten":
-    "SELECT symbol, (close - open) / open * 100 AS change FROM trades GROUP BY symbol ORDER BY change DESC LIMIT 10 WINDOW 1m EVERY 1s",
+    "SELECT symbol, (close - open) / open * 100 AS change FROM amended_trades GROUP BY symbol ORDER BY change DESC LIMIT 10 WINDOW 1m EVERY 1s",
   "Starting with CO":
-    "SELECT symbol, last, turnover FROM trades WHERE symbol LIKE 'CO%' GROUP BY symbol WINDOW 10s",
+    "SELECT symbol, last, turnover FROM amended_trades WHERE symbol LIKE 'CO%' GROUP BY symbol WINDOW 10s",
 };
 /** A client learns of a rewrite only from a later result, so this runs beside an interval, which has none. */
 const LOOKOUT = "SELECT count FROM trades WINDOW 1s EVERY 1s";

@@ -8,7 +8,8 @@ import { byRuns, sorted, type Work } from "./work.js";
 const PAGE_ROWS = 100;
 /** Prices come early, so that a narrow screen shows them. */
 const TRADE_COLUMNS = ["symbol", "price", "qty", "side", "time", "seq", "ref"];
-const TEXT_COLUMNS = new Set(["symbol", "kind", "side", "ref", PART_END]);
+/** `AS` can give a number the name `side` or `ref`. */
+const TEXT_COLUMNS = { trades: ["symbol", "kind", "side", "ref"], rows: ["symbol", "kind", PART_END] };
 
 type Cells = Partial<Record<string, string | number | null>>;
 
@@ -18,6 +19,7 @@ export class Table {
   readonly #search = byId<HTMLInputElement>("search");
   readonly #listed = new Paced<Row | Trade>();
   #columns: readonly string[] = [];
+  #texts: readonly string[] = [];
   #order: { column: string; sign: 1 | -1 } | undefined;
   #page = 0;
 
@@ -38,10 +40,11 @@ export class Table {
     this.#columns = results?.selectsTrades
       ? [...TRADE_COLUMNS, ...kind]
       : [...part, ...(results?.query.columns ?? [])];
+    this.#texts = TEXT_COLUMNS[results?.selectsTrades ? "trades" : "rows"];
     [this.#order, this.#page, this.#search.value] = [undefined, 0, ""];
     const heading = (column: string) => {
       const onclick = () => this.#sortBy(column);
-      return make("th", alignment(column), Object.assign(make("button", "", column), { onclick }));
+      return make("th", this.#alignment(column), Object.assign(make("button", "", column), { onclick }));
     };
     this.#table.tHead!.replaceChildren(make("tr", "", ...this.#columns.map(heading)));
     this.#table.tBodies[0]!.replaceChildren();
@@ -72,7 +75,7 @@ export class Table {
 
     const body = this.#table.tBodies[0]!;
     const cell = (column: string) =>
-      make("td", alignment(column), make(column === "symbol" ? "button" : "span", ""));
+      make("td", this.#alignment(column), make(column === "symbol" ? "button" : "span", ""));
     while (body.rows.length > rows.length) body.deleteRow(-1);
     rows.forEach((row, index) => {
       const line = body.rows[index] ?? body.appendChild(make("tr", "", ...this.#columns.map(cell)));
@@ -86,6 +89,10 @@ export class Table {
       );
     });
     return from;
+  }
+
+  #alignment(column: string): string {
+    return this.#texts.includes(column) ? "text" : "";
   }
 
   #sortBy(column: string): void {
@@ -107,15 +114,13 @@ export class Table {
     const { sign, column } = this.#order;
     const key = (row: Row | Trade) => {
       const value = (row as Cells)[results.selectsTrades && column === "time" ? "seq" : column];
-      return TEXT_COLUMNS.has(column) ? String(value ?? "") : Number(value ?? -Infinity);
+      return this.#texts.includes(column) ? String(value ?? "") : Number(value ?? -Infinity);
     };
     const keyed = yield* byRuns(listed, (run) => run.map((row) => ({ row, key: key(row) })));
     const ordered = yield* sorted(keyed, (a, b) => sign * (a.key < b.key ? -1 : Number(a.key > b.key)));
     return yield* byRuns(ordered, (run) => run.map(({ row }) => row));
   }
 }
-
-const alignment = (column: string) => (TEXT_COLUMNS.has(column) ? "text" : "");
 
 function cells(row: Trade): Cells {
   return { ...row, time: `${timeOfDay(toMs(row.time_ns))}.${row.time_ns.slice(-9, -3)}` };

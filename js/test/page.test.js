@@ -1,7 +1,7 @@
 // The demo's page, as the command serves it.
 
 import assert from "node:assert/strict";
-import { writeFileSync } from "node:fs";
+import { readFileSync, writeFileSync } from "node:fs";
 import { request } from "node:http";
 import { join } from "node:path";
 import { after, test } from "node:test";
@@ -160,6 +160,40 @@ test("the broker's screen has a watchlist, candles and movers, and takes a symbo
   await shows("#freshness", "Fresh");
 });
 
+test("a bust leaves the watchlist and a finished candle", async () => {
+  /** @type {(command: string, rows?: string) => Promise<string>} */
+  const give = (command, rows = "") => {
+    writeFileSync(join(dir, "rows.csv"), rows);
+    return run(PROGRAM, command.split(" "), dir);
+  };
+  /** The chart's highest label, as it is next drawn. */
+  const top = () =>
+    page.evaluate(async () => {
+      const pen = /** @type {HTMLCanvasElement} */ (document.getElementById("candles")).getContext("2d");
+      const labels = [0];
+      if (pen) pen.fillText = (text) => labels.push(Number(text.replaceAll(",", "")) || 0);
+      await new Promise((done) => setTimeout(done, 300));
+      return Math.max(...labels);
+    });
+  await give("publishers add control --may-amend --operator operator.toml --out control.toml");
+  const tape = "symbol,price,qty\nTYPO,100,1\nTYPO,10000,1\n";
+  await give("publish --to publisher.toml --stream typo --acks typo.acks rows.csv", tape);
+  const [, seq, time] =
+    /"seq": ?(\d+).*?(\d{19}).*\n$/.exec(readFileSync(join(dir, "typo.acks"), "utf8")) ?? [];
+  await page.getByRole("link", { name: "A broker's screen" }).click();
+  await page.fill("#symbol", "TYPO").then(() => click("Add"));
+  await shows("#watchlist tr", /^TYPO10000\+9900/);
+  await page.locator("#watchlist").getByRole("button", { name: "TYPO", exact: true }).click();
+  while ((await top()) < 10_000);
+  await shows("#forming", "open –");
+  const bust = `action,seq,was_time_ns,symbol,was_price,was_qty\nbust,${seq},${time},TYPO,10000,1\n`;
+  await give("amend --to control.toml rows.csv", bust);
+  await shows("#watchlist tr", /^TYPO1000\.00%1×/);
+  while (Math.round(await top()) !== 100);
+  await page.getByRole("link", { name: "Any query" }).click();
+  await shows("#freshness", "Fresh");
+});
+
 test("a table that takes long to sort is judged by its own age", async () => {
   await ask("SELECT * FROM trades WHERE symbol = 'COPPER' WINDOW 1s");
   await shows("#freshness", "Fresh");
@@ -280,6 +314,16 @@ test("a renamed symbol is still one column of names", async () => {
   assert.deepEqual(await page.locator("#table th").allTextContents(), ["symbol", "vwap"]);
   await ask("SELECT symbol AS name, count FROM trades GROUP BY symbol ORDER BY name WINDOW 2s");
   await shows("#chart-title", "COPPER count");
+});
+
+test("a number that is named as a trade's text is sorted as a number", async () => {
+  await ask("SELECT symbol, count AS ref FROM trades GROUP BY symbol WINDOW 2s");
+  await shows("#table th", "ref");
+  await click("ref").then(() => click("ref"));
+  await page.waitForFunction(() => {
+    const cells = [...document.querySelectorAll("#table td:last-child")].map((it) => Number(it.textContent));
+    return cells.length > 50 && cells.every((count, at) => count >= (cells[at + 1] ?? 0));
+  });
 });
 
 test("symbols and refs stay text, and values exact", async () => {

@@ -1,5 +1,5 @@
 //! Keeps the notices of amendments from the pages that expire. A result tells of its whole step, which may outlast the
-//! retention.
+//! retention, and a netted last price needs every notice since its trade.
 
 use std::fs;
 
@@ -8,8 +8,8 @@ use crate::{PAGE_EPOCHS, View};
 
 /// How their files' names start. The page's number follows.
 const PREFIX: &str = "notices-";
-/// More than the longest step, even when the clocks change.
-const KEPT_NS: u64 = 27 * 3600 * 1_000_000_000;
+/// Busts often come after the close, and a symbol may then rest for weeks.
+const KEPT_NS: u64 = 35 * 24 * 3600 * 1_000_000_000;
 /// The folder is searched for older ones once in so many pages.
 const SWEEP_PAGES: u64 = 256;
 
