@@ -21,8 +21,10 @@ pub(crate) const UNRECORDED: &str = "the order is carried out, but most witnesse
 pub(super) enum Obstacle {
     /// Too few witnesses answer it.
     Stalled(String),
-    /// It needs other disks, or a recovery.
-    Stuck(String),
+    /// Too many registers are lost, unless their disks come back.
+    Lost(String),
+    /// The leader of this ballot has seen proof that its log is an old one. That stands although its witness falls silent.
+    RolledBack((u64, u64), String),
 }
 
 #[derive(Default)]
@@ -49,9 +51,14 @@ impl Marks {
         self.held.send_if_modified(|known| std::mem::replace(known, held) < held)
     }
 
+    pub(super) fn obstacle(&self) -> Option<Obstacle> {
+        self.obstacle.lock().clone()
+    }
+
     pub(super) fn set_obstacle(&self, obstacle: Option<Obstacle>) {
         if std::mem::replace(&mut *self.obstacle.lock(), obstacle.clone()) != obstacle
-            && let Some(Obstacle::Stalled(reason) | Obstacle::Stuck(reason)) = obstacle
+            && let Some(Obstacle::Stalled(reason) | Obstacle::Lost(reason) | Obstacle::RolledBack(_, reason)) =
+                obstacle
         {
             tracing::warn!("{reason}");
         }
@@ -65,12 +72,15 @@ impl Marks {
 
     /// Why this leader signs nothing, if that is for want of witnesses. Another member may reach them.
     pub(crate) fn stall(&self) -> Option<String> {
-        if let Some(Obstacle::Stalled(reason)) = self.obstacle.lock().clone() { Some(reason) } else { None }
+        if let Some(Obstacle::Stalled(reason)) = self.obstacle() { Some(reason) } else { None }
     }
 
     /// The same, if it needs the operator.
     pub(crate) fn impasse(&self) -> Option<String> {
-        if let Some(Obstacle::Stuck(reason)) = self.obstacle.lock().clone() { Some(reason) } else { None }
+        match self.obstacle()? {
+            Obstacle::Lost(reason) | Obstacle::RolledBack(_, reason) => Some(reason),
+            Obstacle::Stalled(_) => None,
+        }
     }
 }
 

@@ -95,6 +95,11 @@ impl<'a> Registrar<'a> {
             marks.set_obstacle(None);
             return Ok(true);
         }
+        if let Some(Obstacle::RolledBack(ballot, reason)) = marks.obstacle()
+            && ballot == self.term.ballot()
+        {
+            return self.stop(reason).await;
+        }
         let (seats, seated_at, named) = {
             let ledger = ledger.lock();
             (ledger.seats.clone(), ledger.seated_at, Vec::from_iter(ledger.witnesses.present.iter().cloned()))
@@ -202,7 +207,7 @@ impl<'a> Registrar<'a> {
         due: u64,
     ) -> Option<Obstacle> {
         if let Some(lost) = seats.lost(shown) {
-            return Some(Obstacle::Stuck(format!(
+            return Some(Obstacle::Lost(format!(
                 "the registers of {} are lost, so the witnesses cannot show that the members' disks are the newest. Start those \
                  witnesses with their former folders, or run `tickproof recover`",
                 lost.join(", ")
@@ -230,7 +235,7 @@ impl<'a> Registrar<'a> {
 
     /// The next term begins from cold, and so takes back whatever the relays hold beyond this log.
     async fn stop(&mut self, reason: String) -> Result<bool> {
-        self.node.marks.set_obstacle(Some(Obstacle::Stuck(reason.clone())));
+        self.node.marks.set_obstacle(Some(Obstacle::RolledBack(self.term.ballot(), reason.clone())));
         self.node.agreement.set_current(false);
         sleep(STUCK_TIME).await;
         bail!(reason)

@@ -218,15 +218,13 @@ fn a_leader_stops_at_a_mark_of_its_own_term_that_is_not_of_its_log() {
     let root = std::array::from_fn(|at| u8::from_str_radix(&root[2 * at..][..2], 16).unwrap());
     let feed = network.feed_file().feed;
     let signer = signer(&feed, &RootKey::new(&root));
-    for witness in &WITNESSES[..2] {
-        wait_until("the witness takes another history's mark", || {
-            let Some(held) = register(&network, *witness).mark else { return false };
-            let change = Change { index: held.index + 1000, hash: Digest::default(), replaces: Some(held) };
-            let offer = SignedOffer::new(&feed, &signer, (held.term.number, held.term.leader), Some(change));
-            let mut link = Link::new(&feed, &network.node(*witness).address);
-            block_on(link.call(Some(&offer))).unwrap().mark == offer.as_ref().mark()
-        });
-    }
+    wait_until("the witness takes another history's mark", || {
+        let Some(held) = register(&network, WITNESSES[0]).mark else { return false };
+        let change = Change { index: held.index + 1000, hash: Digest::default(), replaces: Some(held) };
+        let offer = SignedOffer::new(&feed, &signer, (held.term.number, held.term.leader), Some(change));
+        let mut link = Link::new(&feed, &network.node(WITNESSES[0]).address);
+        block_on(link.call(Some(&offer))).unwrap().mark == offer.as_ref().mark()
+    });
     wait_until_a_member_says(&network, "rolled back");
     assert_signs_nothing(&network);
     network.recover(&[]);
