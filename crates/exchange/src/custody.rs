@@ -137,6 +137,10 @@ async fn watch_for_stalls(node: &Recovery) {
         sleep(LOOK_EVERY).await;
         let end = outlet.announced();
         announced.push_back(end);
+        // No witness calls a node that has yet to get its vote.
+        if !node.consensus.members().borrow().voters.contains(&node.dialer.id) {
+            announced.clear();
+        }
         if announced.len() <= LAG_LOOKS {
             continue;
         }

@@ -205,9 +205,7 @@ impl Follower {
         });
         history.spawn(witness::watch_new_folder(context.clone(), &dir)?);
         if let Some(keeper) = server.door.register.get() {
-            for index in 0..context.sources.len() {
-                server.live.handle().spawn(witness::tell_synced(context.clone(), index, keeper.clone()));
-            }
+            server.live.handle().spawn(witness::tell_synced(context.clone(), keeper.clone()));
         }
         history.spawn(successors::keep(context.clone(), dir, members));
         is_own.then(|| history.spawn(kept::follow(context.clone())));

@@ -19,6 +19,7 @@ use super::context::{Context, Done};
 use crate::caller::Source;
 use crate::node::Node;
 use crate::visit::Visit;
+use crate::wire::credentials::Holder;
 use crate::wire::{Lineup, Reply, Request};
 
 /// The pause between calls while an upstream has no link or no epoch comes, and how many of those pass between calls
@@ -100,8 +101,9 @@ pub(super) async fn keep(context: Arc<Context>, dir: PathBuf, members: Vec<Strin
         let follows_members = !known.members.is_empty() || (may_follow_members && is_replaced);
         if is_cut_off || (follows_members && stands_still(&context)) {
             // A replaced node may keep its link and its old list. But this relay's lineup may be old too, so that
-            // outranks an answer only while a listed relay can bring a newer one.
-            if fetch_lineup(node).await || is_cut_off {
+            // outranks an answer only while a listed relay can bring a newer one. The leader itself brings it to the operator's.
+            let is_own = node.credentials.as_ref().is_some_and(|it| it.certificate.holder == Holder::Operator);
+            if is_own || fetch_lineup(node).await || is_cut_off {
                 answer = of_lineup(node, follows_file).map(|current| (current, true)).or(answer);
             }
         }

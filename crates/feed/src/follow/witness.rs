@@ -1,5 +1,7 @@
 //! What makes a relay a witness: it says what it has synced, and whether its folder is too new to know of anything lost.
 
+use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::fs;
 use std::io;
 use std::path::Path;
@@ -9,7 +11,7 @@ use std::time::Duration;
 use tickproof_core::Timeline;
 use tickproof_disk::{Readers, RealDisk, replace};
 use tokio::sync::oneshot;
-use tokio::task::spawn_blocking;
+use tokio::task::{AbortHandle, JoinSet, spawn_blocking};
 use tokio::time::{sleep, timeout};
 
 use super::context::Context;
@@ -23,26 +25,40 @@ use crate::wire::{CallError, Request, Stored, Synced};
 /// An empty file that marks a folder as new.
 const NEW_FILE: &str = "new-folder";
 
+/// More members than any feed has.
+const MAX_SEATS: usize = 16;
+
 /// How often the last word is repeated while the feed stands still, so that the connection stays open.
 const REPEAT_EVERY: Duration = Duration::from_secs(1);
 const REDIAL: Duration = Duration::from_millis(50);
 
-/// Tells the upstream with this number of each sync, for ever. It has its own connection, since an earlier release hangs up.
-pub(super) async fn tell_synced(context: Arc<Context>, index: usize, keeper: Arc<Keeper>) {
+/// Tells each sync to every node that it follows, and to every member in the lineup, for ever. A new member must hear of them at
+/// once, even while the one that it replaces keeps its link.
+pub(super) async fn tell_synced(context: Arc<Context>, keeper: Arc<Keeper>) {
+    let (mut tasks, mut told) = (JoinSet::new(), BTreeMap::<String, AbortHandle>::new());
     loop {
-        if let Some(address) = context.sources[index].link() {
-            keep_telling(&context.node, &keeper, &context.sources[index], &address).await.ok();
+        let seats = context.node.roster.lineup.get().into_iter().flat_map(|it| it.lineup.members).take(MAX_SEATS);
+        let wanted = Vec::from_iter(context.sources.iter().filter_map(Source::link).chain(seats.map(|seat| seat.feed)));
+        told.extract_if(.., |address, task| task.is_finished() || !wanted.contains(address)).for_each(|(_, task)| task.abort());
+        while tasks.try_join_next().is_some() {}
+        for address in wanted {
+            let (node, keeper) = (context.node.clone(), keeper.clone());
+            let tell = |address: &String| {
+                let address = address.clone();
+                tasks.spawn(async move { keep_telling(&node, &keeper, &address).await })
+            };
+            told.entry(address).or_insert_with_key(tell);
         }
         sleep(REDIAL).await;
     }
 }
 
-async fn keep_telling(node: &Node, keeper: &Keeper, source: &Source, address: &str) -> Result<(), CallError> {
+async fn keep_telling(node: &Node, keeper: &Keeper, address: &str) -> Result<Infallible, CallError> {
     let (mut socket, mut stored) =
         (Socket::Left(node.connect(address, false).await?), node.stored.subscribe());
     // The stored epochs are of this timeline, or of a later one.
     let mut timeline = Timeline(0);
-    while source.link().as_deref() == Some(address) {
+    loop {
         let epochs = *stored.borrow_and_update();
         if !keeper.confirms(timeline) {
             timeline = epochs.and_then(|epochs| timeline_of(node, &epochs)).unwrap_or(timeline);
@@ -52,7 +68,6 @@ async fn keep_telling(node: &Node, keeper: &Keeper, source: &Source, address: &s
         }
         timeout(REPEAT_EVERY, stored.changed()).await.ok();
     }
-    Ok(())
 }
 
 fn timeline_of(node: &Node, epochs: &Stored) -> Option<Timeline> {
