@@ -26,7 +26,6 @@ use crate::recovery::plan::{Opening, Plan, Progress};
 use crate::recovery::publishers::{is_spent, revoke};
 use crate::recovery::relay_heads::all_agree;
 use crate::recovery::reminder::{EntryId, Reminder};
-use crate::recovery::runs::Runs;
 use crate::recovery::salvage;
 use crate::refusal::Cause;
 use crate::register;
@@ -39,9 +38,6 @@ const BEHIND_S: u64 = 2;
 
 /// How long the members have to report that they are not in doubt.
 const REPORT_TIME: Duration = Duration::from_secs(1);
-
-const UNPROVEN: &str =
-    "waiting for most members, or the witnesses, to confirm that this node's disk is not an old copy";
 
 /// Orders that change something are for the leader, and are answered by the [`NodeStatus`] after them.
 #[derive(Clone, Serialize, Deserialize)]
@@ -222,9 +218,6 @@ impl NodeStatus {
         let stall = shared.recovery.stall();
         let (is_stalled, waiting) = (stall.is_some(), waiting.or(stall).or(behind));
         let waiting = waiting.or(shared.recovery.fullness.reason().map(String::from));
-        // Stopping another member before then would make a start from cold.
-        let is_proven = shared.agreement.runs(|runs, _| runs.is_proven(*id));
-        let waiting = waiting.or((!is_proven).then(|| UNPROVEN.into()));
         let Members { addresses: members, voters, .. } = consensus.members().borrow().clone();
         // Read first: a node that serves has counted its missing files.
         let serving = shared.outlet.is_serving();
@@ -395,8 +388,7 @@ async fn rotate(shared: &Shared, key: WrappedKey) -> Result<()> {
     let fork = shared.ledger.lock().fork.clone();
     fork.map_or(Ok(()), |(_, reason)| Err(anyhow!("the key was not changed, since {reason}")))?;
     let is_sound = timeout(REPORT_TIME, shared.agreement.doubt.sound_majority()).await.is_ok();
-    let is_proven = shared.agreement.runs(Runs::has_proven_majority);
-    if !is_sound || !is_proven || !shared.agreement.is_current() || shared.ledger.lock().is_halted() {
+    if !is_sound || !shared.agreement.is_current() || shared.ledger.lock().is_halted() {
         let reason = NodeStatus::of(shared).waiting;
         bail!(
             Cause::KeyNotYet

@@ -19,9 +19,8 @@ use tokio::time::{sleep, timeout};
 
 use crate::ledger::Witnesses;
 use crate::member::{Members, NodeId};
-use crate::peer::{Dialer, Peer, Service, if_sent};
+use crate::peer::{Dialer, Peer, Service};
 use crate::recovery::doubt::Doubt;
-use crate::recovery::runs::{Run, Runs};
 
 /// The leader closes no more epochs than this beyond the last head in the log. It bounds the epochs that a node holds
 /// unsigned, and is what an outage's backlog gains in one round of agreement.
@@ -35,7 +34,7 @@ const REPORT_EVERY: Duration = Duration::from_millis(100);
 const SILENCE: Duration = Duration::from_secs(1);
 const REDIAL: Duration = Duration::from_millis(50);
 
-/// The digests of consecutive heads.
+/// The digests of consecutive heads. A member tells each other one of them whenever it has built one, and every [`REPORT_EVERY`].
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Heads {
     /// The index in the log at which their builder last started afresh, from a snapshot or from history taken back.
@@ -43,7 +42,6 @@ struct Heads {
     first: u64,
     digests: VecDeque<[u8; 32]>,
     /// Whether their builder had come to follow another node than the listener, whose log may then lack their epochs.
-    #[serde(deserialize_with = "if_sent")]
     follows_another: bool,
 }
 
@@ -86,14 +84,6 @@ impl Heads {
     }
 }
 
-/// What a member tells each other one, whenever it has built a head and every [`REPORT_EVERY`].
-#[derive(Serialize, Deserialize)]
-struct Report {
-    news: Heads,
-    #[serde(deserialize_with = "if_sent")]
-    run: Run,
-}
-
 /// What the log has fixed, on which every later record must build. One that did not would stop every node for good.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Recorded {
@@ -124,11 +114,7 @@ pub(crate) struct Agreement {
     changed: Notify,
     /// The epoch that was open when this node had caught up.
     caught_up: OnceLock<Epoch>,
-    /// The epoch that was open when the log first recorded that one.
-    moved_on: OnceLock<Epoch>,
     current: AtomicBool,
-    /// Locked after `members` and `others`.
-    runs: watch::Sender<Runs>,
     witnesses: watch::Sender<Witnesses>,
     pub(crate) doubt: Doubt,
 }
@@ -145,9 +131,7 @@ impl Agreement {
             round,
             changed,
             caught_up,
-            moved_on: OnceLock::new(),
             current,
-            runs: watch::Sender::new(Runs::new(id)),
             witnesses: Default::default(),
         }
     }
@@ -205,28 +189,7 @@ impl Agreement {
     /// Whether this node's log is known not to be an old copy that all members share. Until then, members who agree
     /// may all be replaying what was once signed otherwise, so it records nothing as leader.
     pub(crate) fn is_current(&self) -> bool {
-        self.current.load(Ordering::SeqCst) && !self.doubt.blocks() && !self.runs(Runs::is_cold)
-    }
-
-    /// Reads what this node knows of the members' runs.
-    pub(crate) fn runs<T>(&self, read: impl FnOnce(&Runs, &Members) -> T) -> T {
-        let members = self.members.borrow();
-        read(&self.runs.borrow(), &members)
-    }
-
-    /// Waits until `holds` is true of those.
-    pub(crate) async fn until_runs(&self, holds: impl Fn(&Runs, &Members) -> bool) {
-        let (mut runs, mut members) = (self.runs.subscribe(), self.members.clone());
-        while !self.runs(&holds) {
-            tokio::select! {
-                _ = runs.changed() => {}
-                Ok(()) = members.changed() => {}
-            }
-        }
-    }
-
-    pub(crate) fn change_runs(&self, change: impl FnOnce(&mut Runs)) {
-        self.runs.send_modify(change);
+        self.current.load(Ordering::SeqCst) && !self.doubt.blocks()
     }
 
     /// The relays have been heard by this node as leader, or have to be.
@@ -235,43 +198,36 @@ impl Agreement {
     }
 
     /// All that was logged before this node started has been applied, and has left this epoch `open`.
-    pub(crate) fn declare_caught_up(&self, open: Epoch, continues_proven: bool) {
+    pub(crate) fn declare_caught_up(&self, open: Epoch) {
         self.caught_up.get_or_init(|| open);
         self.ask_anew();
-        self.change_runs(|runs| runs.note_caught_up(rand::random(), continues_proven));
     }
 
-    /// The log has recorded the head of `epoch`, while `open` was open. A cold start may do that on a single relay's word,
-    /// but closes no epoch afterwards. So only the record of an epoch that was closed later proves this run.
-    pub(crate) fn note_record(&self, epoch: Epoch, open: Epoch) {
+    /// The log has recorded the head of `epoch`. If that was closed in this run, the witnesses have accepted this log since.
+    pub(crate) fn note_record(&self, epoch: Epoch) {
         self.doubt.note_taking_back(0);
         if self.caught_up.get().is_some_and(|open| *open <= epoch) && !self.doubt.blocks() {
-            if *self.moved_on.get_or_init(|| open) <= epoch {
-                self.change_runs(Runs::note_later_record);
-            }
             self.set_current(true);
         }
     }
 
     /// The newest head past `recorded`, and before the epoch `end`, that a majority of each set of voters has built while following this node, which
     /// need not be one of them. A leader may have a successor without knowing, and a record of that one's head would
-    /// stop every node if only this log outlived them. Only [proven runs](crate::recovery::runs) count.
+    /// stop every node if only this log outlived them.
     pub(crate) fn agreed(&self, recorded: Recorded, end: Epoch) -> Option<Recorded> {
-        self.agreed_among(recorded, end, |id, heads| {
-            !heads.follows_another && self.runs.borrow().is_proven(id)
-        })
+        self.agreed_among(recorded, end, |heads| !heads.follows_another)
     }
 
     fn agreed_among(
         &self,
         recorded: Recorded,
         end: Epoch,
-        counts: impl Fn(NodeId, &Heads) -> bool,
+        counts: impl Fn(&Heads) -> bool,
     ) -> Option<Recorded> {
         let (members, own, others) = (self.members.borrow(), self.own.borrow(), self.others.lock());
         let all = others.iter().chain((!self.doubt.is_own()).then_some((&self.id, &*own)));
         let built: BTreeMap<_, _> =
-            all.filter(|(id, heads)| counts(**id, heads) && recorded.leads_to(heads)).collect();
+            all.filter(|(_, heads)| counts(heads) && recorded.leads_to(heads)).collect();
         let newest_of = |heads: &&Heads| {
             let is_agreed = |epoch: &u64| {
                 members.is_majority(|id| built.get(&id).is_some_and(|it| it.get(*epoch) == heads.get(*epoch)))
@@ -287,7 +243,7 @@ impl Agreement {
         let epoch = recorded.end;
         let own = self
             .own_head(epoch)
-            .filter(|_| self.agreed_among(recorded, Epoch(u64::MAX), |_, _| true).is_none())?;
+            .filter(|_| self.agreed_among(recorded, Epoch(u64::MAX), |_| true).is_none())?;
         let differs =
             |heads: &Heads| recorded.leads_to(heads) && heads.get(epoch.0).is_some_and(|it| it != own.0);
         let other = *self.others.lock().iter().find(|(_, heads)| differs(heads))?.0;
@@ -309,9 +265,8 @@ impl Agreement {
             // Asked after the heads are read, since a vote changes before any of its leader's entries is applied.
             let news = Heads { follows_another: !is_followed(), ..news };
             let news = if self.doubt.is_own() { Heads::IN_DOUBT } else { news };
-            let report = Report { news, run: self.runs.borrow().report() };
-            outgoing.send(&report).await?;
-            known.merge(report.news);
+            outgoing.send(&news).await?;
+            known.merge(news);
             timeout(REPORT_EVERY, own.changed()).await.ok();
         }
     }
@@ -319,14 +274,12 @@ impl Agreement {
     /// Takes the other members' reports for ever.
     pub(crate) async fn listen(&self, dialer: &Dialer) {
         let keep_listening = |mut peer: Peer| async move {
-            let member = peer.id;
             loop {
                 let round = self.round.subscribe();
                 let (mut next_round, listening) = (round.clone(), self.listen_to(&mut peer, &round));
                 tokio::select! {
                     _ = next_round.changed() => {}
                     ended = listening => if ended.is_err() {
-                        self.change_runs(|runs| runs.note_silence(member));
                         sleep(REDIAL).await;
                     },
                 }
@@ -341,13 +294,12 @@ impl Agreement {
         // It may have restarted, with another build.
         self.others.lock().remove(&peer.id);
         loop {
-            let Report { news, run } = timeout(SILENCE, link.incoming.receive()).await??;
+            let news: Heads = timeout(SILENCE, link.incoming.receive()).await??;
             self.doubt.note_report(peer.id, Some(news.since).filter(|since| *since != Heads::IN_DOUBT.since));
-            let (members, mut others) = (self.members.borrow(), self.others.lock());
+            let mut others = self.others.lock();
             if round.has_changed().unwrap_or(true) {
                 return Ok(());
             }
-            self.change_runs(|runs| runs.note_report(&members, peer.id, &run));
             others.entry(peer.id).or_default().merge(news);
             self.changed.notify_one();
         }
@@ -365,18 +317,10 @@ mod tests {
     /// The log has fixed head 0 for epoch 6.
     const RECORDED: Recorded = Recorded { end: Epoch(7), head: Digest([0; 32]), taken_back_at: 0 };
 
-    /// Node 0, among members whose runs are all proven.
+    /// Node 0, among these voters.
     fn among(sets: &[&[NodeId]]) -> Agreement {
-        let others = sets.concat().into_iter().filter(|id| *id != 0);
         let sets = sets.iter().map(|set| set.iter().copied().collect()).collect();
-        let members = Members { sets, ..Members::default() };
-        let agreement = Agreement::new(0, watch::channel(members.clone()).1);
-        agreement.change_runs(|runs| {
-            runs.note_witnessed([].into());
-            let proven = runs.report();
-            others.for_each(|id| runs.note_report(&members, id, &proven));
-        });
-        agreement
+        Agreement::new(0, watch::channel(Members { sets, ..Members::default() }).1)
     }
 
     /// The epoch and head that node 0 would record, if node N has built `built[N]`.
@@ -448,27 +392,6 @@ mod tests {
         let mut known = heads(6, &[0]);
         known.merge(Heads { follows_another: true, ..heads(7, &[1]) });
         assert_eq!(agreed(&[&[0, 1, 2]], RECORDED, vec![heads(6, &[0]), heads(6, &[0, 1]), known]), None);
-    }
-
-    /// A deposed leader may have closed epochs 7 and 8 after this node found its floor.
-    #[test]
-    fn records_that_a_cold_start_may_have_made_prove_no_run() {
-        let agreement = among(&[&[0, 1, 2]]);
-        agreement.declare_caught_up(Epoch(7), false);
-        let is_proven_by = |(epoch, open)| {
-            agreement.note_record(Epoch(epoch), Epoch(open));
-            agreement.runs(|runs, _| runs.is_proven(0))
-        };
-        assert_eq!([(7, 9), (8, 9), (9, 10)].map(is_proven_by), [false, false, true]);
-    }
-
-    #[test]
-    fn a_report_of_the_release_before_counts() {
-        let Report { news, run, .. } = postcard::from_bytes(&[4, 7, 0]).unwrap();
-        assert_eq!((news.since, news.first, news.follows_another), (4, 7, false));
-        let mut runs = Runs::new(0);
-        runs.note_report(&Members::default(), 1, &run);
-        assert!(runs.is_proven(1));
     }
 
     #[test]

@@ -85,7 +85,8 @@ impl Node {
 
         let (halt, mark) = (Halt::default(), Mark(folder.clone()));
         folder.is_copy().then(|| mark.set()).transpose()?;
-        let consensus = Arc::new(Consensus::open(id, folder, dialer.clone(), halt.clone())?);
+        let consensus =
+            Arc::new(Consensus::open(id, feed, Vault::of(&file), folder, dialer.clone(), halt.clone())?);
         let agreement = Arc::new(Agreement::new(id, consensus.members()));
         consensus.has_lost_something().then(|| mark.set()).transpose()?;
         mark.0.renew_birth();
@@ -191,7 +192,7 @@ impl Node {
         work.spawn(halt.clone().on_error(async move {
             node.consensus.caught_up().await;
             let open = node.ledger.lock().open.epoch;
-            node.agreement.declare_caught_up(open, node.consensus.continues_proven_run());
+            node.agreement.declare_caught_up(open);
             node.outlet.listen(&feed_listen)?;
             tokio::join!(
                 sequencer::run(&node),
@@ -229,15 +230,10 @@ impl Node {
         self.halt.cause().await
     }
 
-    /// Hands over the lead, if the node has it, stops, and leaves its position with other members.
+    /// Hands over the lead, if the node has it, and stops.
     pub async fn stop(mut self) {
-        self.shared.consensus.let_starts_finish().await;
         self.work.shutdown().await;
         self.shared.consensus.hand_over().await;
-        self.membership.shutdown().await;
-        self.shared.consensus.close().await;
-        let is_proven = self.shared.agreement.runs(|runs, _| runs.is_proven(self.shared.id));
-        self.shared.consensus.leave_position(is_proven).await;
         self.abort().await;
     }
 

@@ -32,7 +32,12 @@ impl Operator {
     }
 
     pub(crate) fn record_witnesses(&self, witnesses: &Witnesses) -> Result<()> {
-        self.edit_operator_file(|file| file.witnesses = Some(witnesses.settled()))
+        let former = self.recorded_witnesses()?.all().into_iter().filter(|it| !witnesses.contains(it));
+        self.edit_operator_file(|file| {
+            // They keep the operator's credentials until `relays remove`.
+            file.expected_relays.extend(former.map(|it| endpoint(&it).into()));
+            file.witnesses = Some(witnesses.settled());
+        })
     }
 
     /// `now` with these relays added and removed. The archive is the one in `feed.toml`, as soon as that is among them.

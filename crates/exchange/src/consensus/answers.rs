@@ -3,69 +3,50 @@
 use std::io;
 use std::time::Instant;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use serde::Serialize;
 use std::sync::atomic::Ordering;
 use tickproof_publisher::link::{Incoming, Link};
 
-use super::clean_stop::NO_TICKET;
 use super::local::{Consensus, MAX_LOG_BYTES};
+use super::machine::Raft;
 use super::messages::{Message, Pace, Surveyed};
 use super::replication::{Appended, unpacked};
 use super::types::Snapshot;
 use crate::command::Command;
-use crate::member::{Members, NodeId};
+use crate::member::NodeId;
 use crate::recovery::doubt::Doubt;
 
 impl Consensus {
+    pub(super) fn surveyed(&self, doubt: &Doubt) -> Surveyed {
+        let is_in_touch =
+            |raft: &Raft| if self.leads() { self.is_followed(raft) } else { self.hears_leader(raft) };
+        Surveyed {
+            // Read first, so that it never speaks for a log from before the doubt ended.
+            is_in_doubt: doubt.is_own(),
+            is_in_touch: self.raft.get().is_some_and(is_in_touch),
+            replaced: self.snapshots.replaced(),
+            standing: self.standing(),
+        }
+    }
+
     /// Answers member `from`.
     pub(crate) async fn answer(&self, from: NodeId, message: Message, doubt: &Doubt) -> Result<Bytes> {
         fn encoded(answer: impl Serialize) -> Result<Bytes> {
             Ok(postcard::to_stdvec(&answer)?.into())
         }
         match message {
-            Message::Standing(boot) => {
-                let (position, has_proof, was_sound) = {
-                    let mut keeper = self.keeper.lock();
-                    (
-                        keeper.hand_back(from, boot, &self.log.admissions()),
-                        keeper.has_proof(from),
-                        keeper.was_sound(from),
-                    )
-                };
-                // Read first, so that it never speaks for a log from before the doubt ended.
-                let is_in_doubt = Some(doubt.is_own());
-                let replaced = self.snapshots.replaced();
-                encoded(Surveyed {
-                    standing: self.standing(),
-                    position,
-                    is_in_doubt,
-                    has_proof,
-                    replaced,
-                    was_sound,
-                })
-            }
+            Message::Standing => encoded(self.surveyed(doubt)),
+            Message::Fence(fence) => encoded(self.fence(fence).await?),
             Message::Introduce(members) => {
                 self.introduced.lock().extend(members);
                 encoded(())
             }
-            Message::Ticket(members) => {
-                // Counted first, so that a membership that comes meanwhile voids the ticket.
-                let ticket = self.keeper.lock().ticket(from, &self.log.admissions());
-                let logged = self.log.membership().as_ref().map(Members::from);
-                let own = logged.unwrap_or_else(|| self.snapshots.meta().last_membership.membership().into());
-                ensure!(self.has_reached_floor() && own == members, NO_TICKET);
-                encoded(ticket)
-            }
-            Message::Keep(ticket, position, parting) => {
-                self.keeper.lock().keep(from, ticket, position, parting);
-                encoded(())
-            }
             Message::KeepsUp => encoded(Pace {
                 keeps_up: self.keeps_up.load(Ordering::Relaxed),
-                padding: Some(self.trials.padding(Instant::now())),
+                padding: self.trials.padding(Instant::now()),
                 waiting: self.reach.waiting(),
             }),
             Message::Vote(request) => {

@@ -7,27 +7,33 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
 use futures_util::future::{Fuse, FusedFuture, join_all};
 use tokio::sync::watch;
 
+use super::cold_start::{Fence, Fenced};
 use super::generation::generation;
 use super::local::Consensus;
-use super::messages::{ANSWER_TIME, DISK_TIME, Floor, Message, Position, Standing, Surveyed, ask};
+use super::messages::{ANSWER_TIME, DISK_TIME, Floor, Message, Standing, Surveyed, ask};
 use super::successors::is_replaced;
-use super::types::LogId;
+use super::types::{Ballot, LogId};
 use crate::member::{Member, Members, NodeId};
 use crate::peer::Peer;
 use crate::recovery::doubt::Doubt;
 use crate::recovery::plan::Plan;
+use crate::register::cold::{Answer, holder};
 
 /// The pause after a round that settled nothing.
 const RETRY: Duration = Duration::from_millis(50);
 
 /// A member that the operator has given up still has this long to answer.
 const GRACE: Duration = Duration::from_secs(3);
+
+/// How long the usual ways to a floor have, before a start is from cold. The others may be electing a leader.
+const WARM_TIME: Duration = Duration::from_millis(500);
 
 /// A node that has lost its log gives members that it does not know of this long to introduce themselves.
 const INTRODUCTION_TIME: Duration = Duration::from_secs(2);
@@ -130,17 +136,18 @@ pub(super) struct Survey<'a> {
     round: Round,
     /// Whether the others said in it that they are in doubt.
     doubts: BTreeMap<NodeId, bool>,
+    /// Those that said in it that they lead a majority, or hear a leader.
+    in_touch: BTreeSet<NodeId>,
     /// When each node last refused this one for having been replaced.
     refusals: BTreeMap<NodeId, Instant>,
     /// Where each node's log last ended. One that only its own log names is not forgotten for missing a round.
     shown: BTreeMap<NodeId, Option<LogId>>,
-    /// What the members have handed back of this node's last stop, whether that carried its proof, and whether that run
-    /// was free of doubt.
-    positions: BTreeMap<NodeId, (Position, bool, bool)>,
     /// The members to go on with, if the last floor was found without a majority of the log's own.
     pub(super) successors: Option<(LogId, Members)>,
-    /// Whether the last floor came from a boot id or a clean stop, and so covers this node's promises whatever disks were lost.
+    /// Whether the last floor came from a boot id, and so covers this node's promises whatever disks were lost.
     pub(super) is_exact: bool,
+    /// Whether it is that of a start from cold.
+    pub(super) is_cold: bool,
     /// Whether it rests on the operator's word alone.
     pub(super) is_forced: bool,
     /// Whether this node is in doubt and has started no generation. Only its floor then keeps the places of lost entries
@@ -159,7 +166,7 @@ impl<'a> Survey<'a> {
     ) -> Self {
         let mut peers = BTreeMap::new();
         consensus.meet(&mut peers, seeds);
-        let (round, doubts, refusals, shown, positions, successors) = Default::default();
+        let (round, doubts, refusals, shown, in_touch, successors) = Default::default();
         Self {
             consensus,
             plan,
@@ -169,9 +176,10 @@ impl<'a> Survey<'a> {
             doubts,
             refusals,
             shown,
-            positions,
+            in_touch,
             successors,
             is_exact: false,
+            is_cold: false,
             is_forced: false,
             is_binding: false,
             replaced: BTreeMap::new(),
@@ -184,26 +192,25 @@ impl<'a> Survey<'a> {
         if let Some(later) = self.later_members() {
             self.consensus.meet(&mut self.peers, &later.addresses);
         }
-        let boot = self.consensus.boot;
         let answers = join_all(self.peers.iter_mut().map(|(&id, peer)| async move {
-            (id, ask::<Surveyed>(peer, Message::Standing(Some(boot)), ANSWER_TIME).await)
+            (id, ask::<Surveyed>(peer, Message::Standing, ANSWER_TIME).await)
         }));
         let (answers, mut round) = (answers.await, Round::new());
         self.doubts.clear();
+        self.in_touch.clear();
         self.refusals.retain(|_, at| at.elapsed() <= REFUSAL_LIFE);
         for (id, answer) in answers {
             if answer.as_ref().is_err_and(is_replaced) {
                 self.refusals.insert(id, Instant::now());
             }
-            let Ok(Surveyed { standing, position, is_in_doubt, has_proof, replaced, was_sound }) = answer
-            else {
+            let Ok(Surveyed { standing, is_in_doubt, is_in_touch, replaced }) = answer else {
                 continue;
             };
             self.replaced.insert(id, replaced);
-            self.doubts.extend(Some(id).zip(is_in_doubt));
+            self.doubts.insert(id, is_in_doubt);
+            self.in_touch.extend(is_in_touch.then_some(id));
             self.consensus.note_own_log(id, &standing);
             round.insert(id, standing);
-            self.positions.extend(Option::map(position, |position| (id, (position, has_proof, was_sound))));
         }
         round.insert(self.consensus.id, self.consensus.standing());
         for id in outsiders(&self.round, &round, self.replaced()) {
@@ -247,7 +254,7 @@ impl<'a> Survey<'a> {
         self.doubts.remove(&id);
         self.refusals.remove(&id);
         self.shown.remove(&id);
-        self.positions.remove(&id);
+        self.in_touch.remove(&id);
         self.replaced.remove(&id);
     }
 
@@ -293,7 +300,8 @@ impl<'a> Survey<'a> {
     /// Finds a floor, however long that takes. Raft must not be running on this node.
     pub(super) async fn find_floor(&mut self, doubt: &Doubt) -> Floor {
         let (started, mut spared_since) = (self.started, None);
-        (self.successors, self.is_exact, self.is_forced) = (None, false, false);
+        (self.successors, self.is_exact, self.is_cold, self.is_forced) = (None, false, false, false);
+        self.consensus.has_sound_floor.store(false, Ordering::SeqCst);
         self.next_round().await.ok();
         // A boot id may be waiting for members who are themselves surveying, so the rounds go on beside it.
         let mut booting = pin!(Fuse::terminated());
@@ -302,15 +310,22 @@ impl<'a> Survey<'a> {
                 round = self.next_round() => round,
                 Some(floor) = &mut booting => break floor,
             };
-            let reason = match round {
+            let is_incomplete = round.is_err();
+            let mut reason = match round {
                 Ok(_) if doubt.is_own() && started.elapsed() < INTRODUCTION_TIME => {
                     "waiting a moment for members that this node's log may not name".into()
                 }
                 Ok(floor) => return floor,
                 Err(reason) => reason,
             };
-            if let Some(position) = self.left_position() {
-                break position.floor;
+            if is_incomplete && started.elapsed() > WARM_TIME {
+                match self.start_from_cold(doubt).await {
+                    Some(Ok(floor)) => return floor,
+                    Some(Err(obstacle)) => {
+                        reason = format!("{reason}. It cannot start on the witnesses' word: {obstacle}")
+                    }
+                    None => {}
+                }
             }
             if booting.is_terminated() {
                 booting.set(self.commit_boot().fuse());
@@ -369,27 +384,39 @@ impl<'a> Survey<'a> {
         Some(format!("only exchange-{old} has the newest log, and it {cause}"))
     }
 
-    /// Where this node stood when it last stopped, once all who kept that have handed it back.
-    fn left_position(&self) -> Option<&Position> {
-        let from = |keeper: &NodeId| self.positions.get(keeper).map(|(position, ..)| position);
-        self.positions
-            .keys()
-            .filter_map(from)
-            .find(|it| it.keepers.iter().all(|keeper| from(keeper) == Some(it)))
+    /// Whether no member that answered in the last round has a log as long as this.
+    pub(super) fn has_lost(&self, last: Option<LogId>) -> bool {
+        highest(&self.round).last < last
     }
 
-    /// Whether a proven run left that, and this node's log is as it was then. Ask before anything changes the log.
-    pub(super) fn continues_proven_run(&self) -> bool {
-        let Standing { ballot, last, whole, .. } = self.consensus.standing();
-        let position = self.left_position().filter(|it| whole && it.floor == Floor { ballot, last });
-        position.is_some_and(|it| it.keepers.iter().all(|keeper| self.positions[keeper].1))
-    }
-
-    /// Where the log of a run ended that was free of doubt, if `floor` is its position and this node's log goes no further.
-    pub(super) fn sound_stop(&self, floor: Floor) -> Option<LogId> {
-        let position =
-            self.left_position().filter(|it| it.floor == floor && self.consensus.last() <= floor.last)?;
-        floor.last.filter(|_| position.keepers.iter().all(|keeper| self.positions[keeper].2))
+    /// The floor that a majority and the witnesses give, or why they give none, if the last round shows a start
+    /// [from cold](crate::register::cold).
+    pub(super) async fn start_from_cold(&mut self, doubt: &Doubt) -> Option<Result<Floor, String>> {
+        let Self { consensus, .. } = *self;
+        let is_in_doubt = |id| self.doubts.get(&id).copied().unwrap_or_else(|| doubt.is_own());
+        let answers = Vec::from_iter(self.round.iter().map(|(&id, it)| Answer {
+            id,
+            last: it.last,
+            has_lost_log: !it.whole || it.last.is_none() || is_in_doubt(id),
+            leads: it.leading,
+            is_in_touch: self.in_touch.contains(&id),
+        }));
+        let id = holder(&members(&self.round)?.sets, &answers).filter(|_| self.refusals.is_empty())?;
+        let fence = Fence {
+            above: highest(&self.round).ballot?.term,
+            without: self.plan.borrow().as_ref().map(|plan| plan.without.clone()).unwrap_or_default(),
+        };
+        let is_sound = !is_in_doubt(id);
+        let fenced = match self.peers.get_mut(&id) {
+            Some(peer) => ask(peer, Message::Fence(fence), DISK_TIME).await,
+            None => consensus.fence(fence).await,
+        };
+        Some(fenced.map_err(|error| format!("{error:#}")).map(|Fenced { term, last }| {
+            tracing::warn!(term, "going on without the silent members, since exchange-{id} has all that the witnesses have recorded");
+            self.is_cold = true;
+            consensus.has_sound_floor.store(is_sound, Ordering::SeqCst);
+            Floor { ballot: Some(Ballot { term, node_id: consensus.id }), last }
+        }))
     }
 
     /// Has a leader commit this run's boot id. This node takes no entries yet, so a majority without it
@@ -409,7 +436,6 @@ impl<'a> Survey<'a> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::consensus::types::Ballot;
 
     fn members_of(ids: impl IntoIterator<Item = NodeId>) -> Members {
         let member = Member { address: String::new(), feed: String::new() };

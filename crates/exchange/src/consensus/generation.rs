@@ -75,7 +75,7 @@ impl Consensus {
         if survey.is_forced {
             self.fall_into_doubt(doubt).await?;
         }
-        while doubt.is_own() && (survey.is_voter() || survey.successors.is_some()) {
+        while doubt.is_own() && !survey.is_cold && (survey.is_voter() || survey.successors.is_some()) {
             if let Some(later) = timeout(BOOT_TIME, survey.commit_boot()).await.ok().flatten() {
                 (floor, survey.is_binding) = (later, true);
                 break;

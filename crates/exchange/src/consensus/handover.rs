@@ -165,7 +165,7 @@ impl Consensus {
         {
             return Some((Winner { member, publishers }, "reach another member, and not this one"));
         }
-        let reports = able.filter_map(|(id, (_, pace))| Some((*id, pace.padding.as_ref()?)));
+        let reports = able.map(|(id, (_, pace))| (*id, &pace.padding));
         let winner = self.trials.judge(&reports.collect(), Instant::now())?;
         Some((winner, "are behind and have a wider line to another member"))
     }
@@ -184,9 +184,7 @@ impl Consensus {
         loop {
             sleep(LOOK_EVERY).await;
             let lease = self.timing().lease();
-            let answered = raft.metrics().borrow_watched().last_quorum_acked;
-            let is_followed = answered.is_some_and(|at| openraft::Instant::elapsed(&*at) < lease);
-            looks = if raft.is_leader() && !is_followed { looks + 1 } else { 0 };
+            looks = if raft.is_leader() && !self.is_followed(raft) { looks + 1 } else { 0 };
             // Followers store a new leader's vote before they answer it.
             let patience = 4 * lease + 2 * self.log.stopwatch.vote_time();
             if looks == 0 {

@@ -1,7 +1,7 @@
 //! This node's part in the replicated log, as the rest of the node uses it.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -11,6 +11,7 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::errors::{ClientWriteError, RaftError};
 use openraft::impls::ProgressResponder;
 use parking_lot::Mutex;
+use tickproof_core::Feed;
 use tokio::sync::{RwLock, watch};
 
 use super::folder::Folder;
@@ -20,7 +21,6 @@ use super::messages::{Pace, Standing};
 use super::reach::Reach;
 use super::replication::Brakes;
 use super::snapshots::Snapshots;
-use super::stop_positions::Keeper;
 use super::successors::LineupSource;
 use super::timing::Timing;
 use super::trail::Trail;
@@ -31,6 +31,7 @@ use crate::halt::Halt;
 use crate::member::{Member, Members, NodeId};
 use crate::peer::{Dialer, Peer, Service};
 use crate::refusal::Cause;
+use crate::vault::Vault;
 
 /// The log is held in memory. Past this size the leader takes no trades until a snapshot shortens it.
 pub(crate) const MAX_LOG_BYTES: usize = 1 << 30;
@@ -50,6 +51,8 @@ impl Term {
 pub(crate) struct Consensus {
     pub(super) id: NodeId,
     pub(crate) boot: u64,
+    pub(super) feed: Feed,
+    pub(super) vault: Vault,
     pub(super) dialer: Dialer,
     pub(super) log: Log,
     pub(super) snapshots: Snapshots,
@@ -61,7 +64,6 @@ pub(crate) struct Consensus {
     pub(super) admitting: tokio::sync::Mutex<()>,
     /// The floor's log position, until the log has reached it.
     pub(super) floor: Mutex<Option<LogId>>,
-    pub(super) reached_floor: AtomicBool,
     pub(super) trail: watch::Sender<Trail>,
     pub(super) halt: Halt,
     waiting: Mutex<Option<String>>,
@@ -75,12 +77,7 @@ pub(crate) struct Consensus {
     pub(super) members: watch::Sender<Members>,
     pub(super) leader: watch::Sender<Option<NodeId>>,
     pub(super) caught_up: watch::Sender<bool>,
-    pub(super) keeper: Mutex<Keeper>,
-    pub(super) continues_proven: AtomicBool,
-    /// Whether this run has been free of doubt. Only a start can put its disk in doubt again.
-    pub(super) was_sound: AtomicBool,
-    /// Where the last run's log ended, if it stopped cleanly and free of doubt.
-    pub(super) sound_stop: Mutex<Option<LogId>>,
+    pub(super) has_sound_floor: AtomicBool,
     /// Whether this node's disk and signing keep up with the log.
     pub(super) keeps_up: AtomicBool,
     /// What each member last told this leader of its pace, and when.
@@ -104,15 +101,23 @@ impl Consensus {
     }
 
     /// Reads the disk, whatever its state. Until [`run`](Self::run) has a floor, the node takes no part.
-    pub(crate) fn open(id: NodeId, folder: Folder, dialer: Dialer, halt: Halt) -> Result<Self> {
+    pub(crate) fn open(
+        id: NodeId,
+        feed: Feed,
+        vault: Vault,
+        folder: Folder,
+        dialer: Dialer,
+        halt: Halt,
+    ) -> Result<Self> {
         let snapshots = Snapshots::open(folder.clone())?;
         let meta = snapshots.meta();
         let log = Log::open(folder, meta.last_log_id, halt.clone())?;
         let members = Members::from(log.membership().as_ref().unwrap_or(meta.last_membership.membership()));
-        let boot = rand::random();
         Ok(Self {
             id,
-            boot,
+            boot: rand::random(),
+            feed,
+            vault,
             dialer,
             log,
             snapshots,
@@ -120,7 +125,6 @@ impl Consensus {
             writing: Arc::default(),
             admitting: Default::default(),
             floor: Mutex::default(),
-            reached_floor: AtomicBool::new(false),
             trail: Default::default(),
             halt,
             waiting: Mutex::new(Some("starting".into())),
@@ -130,10 +134,7 @@ impl Consensus {
             members: watch::Sender::new(members),
             leader: watch::Sender::default(),
             caught_up: watch::Sender::default(),
-            keeper: Mutex::new(Keeper::new(boot)),
-            continues_proven: AtomicBool::new(false),
-            was_sound: AtomicBool::new(false),
-            sound_stop: Mutex::default(),
+            has_sound_floor: AtomicBool::new(false),
             keeps_up: AtomicBool::new(false),
             paces: Mutex::default(),
             trials: Arc::default(),
@@ -152,6 +153,12 @@ impl Consensus {
     pub(super) fn hears_leader(&self, raft: &Raft) -> bool {
         let contact = raft.metrics().borrow_watched().last_leader_contact;
         contact.is_some_and(|at| openraft::Instant::elapsed(&*at) < self.timing().lease())
+    }
+
+    /// Whether a majority has answered this node as its leader within the same time.
+    pub(super) fn is_followed(&self, raft: &Raft) -> bool {
+        let answered = raft.metrics().borrow_watched().last_quorum_acked;
+        answered.is_some_and(|at| openraft::Instant::elapsed(&*at) < self.timing().lease())
     }
 
     /// Adds to `peers` the other members in `addresses` that it lacks.
@@ -256,6 +263,12 @@ impl Consensus {
     /// Waits until everything that was committed before this node started is applied.
     pub(crate) async fn caught_up(&self) {
         self.caught_up.subscribe().wait_for(|done| *done).await.ok();
+    }
+
+    /// Whether this node started from cold, and its floor is the log of a member that was free of doubt. Once it has caught up,
+    /// it holds all that the witnesses have recorded, whatever became of its own disk.
+    pub(crate) fn has_sound_floor(&self) -> bool {
+        self.has_sound_floor.load(Ordering::SeqCst)
     }
 
     /// Starts a term, if this node leads a majority. Every earlier entry is applied when it returns.

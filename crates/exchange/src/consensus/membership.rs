@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep};
 use super::generation::may_conflict;
 use super::local::Consensus;
 use super::machine::Raft;
-use super::messages::{ANSWER_TIME, Message, Standing, ask};
+use super::messages::{ANSWER_TIME, Message, Standing, Surveyed, ask};
 use super::types::Membership;
 use crate::member::{Member, Members, NodeId};
 use crate::peer::{GREETING_TIME, Service};
@@ -71,7 +71,7 @@ impl Consensus {
             for id in &strays {
                 let mut peer = self.dialer.peer(*id, &addresses[id], Service::Consensus);
                 ensure!(
-                    ask::<Standing>(&mut peer, Message::Standing(None), GREETING_TIME).await.is_err(),
+                    ask::<Surveyed>(&mut peer, Message::Standing, GREETING_TIME).await.is_err(),
                     Cause::Unfinished.and(format!(
                         " once exchange-{id} has taken a member's place, or stop that node to give it up"
                     ))
@@ -91,11 +91,12 @@ impl Consensus {
     async fn check_log_of(&self, new: NodeId, member: &Member) -> Result<()> {
         let (mut peer, began) = (self.dialer.peer(new, member, Service::Consensus), Instant::now());
         loop {
-            let standing = ask(&mut peer, Message::Standing(None), ANSWER_TIME).await.with_context(|| {
-                Cause::Unfinished.and(format!(
-                    " once exchange-{new} answers the leader. If it ran before a restore, restart it"
-                ))
-            })?;
+            let Surveyed { standing, .. } =
+                ask(&mut peer, Message::Standing, ANSWER_TIME).await.with_context(|| {
+                    Cause::Unfinished.and(format!(
+                        " once exchange-{new} answers the leader. If it ran before a restore, restart it"
+                    ))
+                })?;
             if !may_conflict(&standing, &self.standing()) {
                 return Ok(());
             }

@@ -2,7 +2,7 @@
 
 mod answers;
 mod campaign;
-mod clean_stop;
+mod cold_start;
 mod copied_folder;
 mod copy;
 mod floor;
@@ -20,7 +20,6 @@ mod reach;
 mod replication;
 mod run;
 mod snapshots;
-mod stop_positions;
 mod successors;
 mod timing;
 mod trail;

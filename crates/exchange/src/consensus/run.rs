@@ -56,8 +56,6 @@ impl Consensus {
     ) -> Result<()> {
         let mut survey = Survey::new(self, seeds, plan);
         let floor = self.floor_to_enter_by(&mut survey, doubt).await;
-        self.continues_proven.store(survey.continues_proven_run() && !doubt.is_own(), Ordering::SeqCst);
-        *self.sound_stop.lock() = survey.sound_stop(floor);
         let floor = self.enter_generation(&mut survey, floor, doubt).await?;
         if let Some(ballot) = floor.ballot.filter(|ballot| Some(*ballot) > self.ballot()) {
             self.log.clone().save_vote(&Vote::new(ballot.term, ballot.node_id)).await?;
@@ -76,8 +74,7 @@ impl Consensus {
         let raft = Raft::new(self.id, config, network, self.log.clone(), machine).await?;
         let raft = self.raft.get_or_init(|| raft);
         tokio::try_join!(
-            self.catch_up(raft, survey),
-            doubt.until_own(false).map(|()| self.was_sound.store(true, Ordering::SeqCst)).map(Ok),
+            self.catch_up(raft, survey, doubt),
             self.follow_roles(raft),
             self.give_way_when_slow(raft, lacks),
             self.give_way_without_a_majority(raft),
@@ -87,7 +84,7 @@ impl Consensus {
     }
 
     /// Lets the node campaign once its log has reached the floor, and serve once it has applied that much.
-    async fn catch_up(&self, raft: &Raft, mut survey: Survey<'_>) -> Result<()> {
+    async fn catch_up(&self, raft: &Raft, mut survey: Survey<'_>, doubt: &Doubt) -> Result<()> {
         self.wait_because(Some(CATCHING_UP.into()));
         let mut was_stuck = false;
         while self.last() < *self.floor.lock() {
@@ -103,20 +100,26 @@ impl Consensus {
                     self.wait_because(Some(if is_lost { FLOOR_IS_LOST } else { CATCHING_UP }.into()));
                 }
                 Ok(floor) => {
-                    self.sound_stop.lock().take();
+                    self.has_sound_floor.fetch_and(floor.last >= *self.floor.lock(), Ordering::SeqCst);
                     *self.floor.lock() = floor.last;
                     self.wait_because(Some(survey.deadlock().unwrap_or(CATCHING_UP.into())));
                     was_stuck = survey.deadlock().is_some();
                 }
-                Err(reason) if was_stuck => self.wait_because(Some(reason)),
-                Err(_) => {}
+                Err(reason) => {
+                    let is_lost = survey.has_lost(*self.floor.lock());
+                    // A leader that the witnesses then refuse campaigns above their term.
+                    if is_lost && let Some(Ok(floor)) = survey.start_from_cold(doubt).await {
+                        *self.floor.lock() = floor.last;
+                    } else if was_stuck {
+                        self.wait_because(Some(reason));
+                    }
+                }
             }
         }
         if !self.log.is_whole() {
             self.log.declare_whole().await?;
         }
         let reached = self.floor.lock().take();
-        self.reached_floor.store(true, Ordering::SeqCst);
         tokio::try_join!(self.campaign(raft), self.apply_floor(raft, reached)).map(drop)
     }
 

@@ -11,7 +11,7 @@ use tokio::task::spawn_blocking;
 use super::generation::{ELECTION_BITS, generation};
 use super::local::Consensus;
 use super::mark::Mark;
-use super::messages::{ANSWER_TIME, Message, Standing, ask};
+use super::messages::{ANSWER_TIME, Message, Standing, Surveyed, ask};
 use super::types::{Ballot, Entry, LogId, Membership, Vote};
 use crate::member::{Member, Members, NodeId};
 use crate::peer::Service;
@@ -70,11 +70,11 @@ impl Consensus {
     /// Whether that node has a log in which it is a member, if it answers or has answered that it has none.
     pub(crate) async fn has_own_log(&self, id: NodeId, member: &Member) -> Option<bool> {
         let mut peer = self.dialer.peer(id, member, Service::Consensus);
-        let answer = ask::<Standing>(&mut peer, Message::Standing(None), 4 * ANSWER_TIME).await;
+        let answer = ask::<Surveyed>(&mut peer, Message::Standing, 4 * ANSWER_TIME).await;
         if answer.as_ref().is_err_and(is_replaced) {
             return Some(true);
         }
-        let has_log = answer.ok().map(|standing| self.note_own_log(id, &standing));
+        let has_log = answer.ok().map(|it| self.note_own_log(id, &it.standing));
         has_log.or(self.has_shown_no_log(id).then_some(false))
     }
 

@@ -41,7 +41,7 @@ pub(super) fn is_urgent(entry: &Entry) -> bool {
 #[derive(Default)]
 pub(crate) struct Trail {
     snapshot: Option<LogId>,
-    last: Option<LogId>,
+    pub(super) last: Option<LogId>,
     /// The hash and the open epoch after each entry since the snapshot.
     steps: VecDeque<(Option<[u8; 32]>, Epoch)>,
     first_timeline: Timeline,

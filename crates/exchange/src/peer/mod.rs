@@ -12,7 +12,7 @@ use futures_util::FutureExt;
 use futures_util::future::join_all;
 use parking_lot::{Mutex, MutexGuard};
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 use tickproof_publisher::link::Link;
 use tickproof_publisher::tls::Caller;
 use tokio::sync::watch;
@@ -45,13 +45,6 @@ pub(crate) enum Service {
     Heads,
     /// Questions about the history files before a gap.
     Gaps,
-}
-
-/// A message's last field, which members of an earlier release neither send nor read.
-pub(crate) fn if_sent<'a, D: Deserializer<'a>, T: Deserialize<'a> + Default>(
-    field: D,
-) -> Result<T, D::Error> {
-    Ok(T::deserialize(field).unwrap_or_default())
 }
 
 /// Connections to each member that are kept ready: for a pre-vote, a vote, heartbeats, entries, whether it keeps up, and

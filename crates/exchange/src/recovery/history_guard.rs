@@ -1,7 +1,7 @@
 //! The leader's guard over the one history: it records the heads that may be signed, and compares them with the relays'.
 //!
 //! Members that were all restored from copies agree with each other, and only relays hold proof of what came after.
-//! So a leader that starts [from cold](crate::recovery::runs), or whose members are in [doubt](crate::recovery::doubt), hears
+//! So a leader that has not seen the feed move since its start, or whose members are in [doubt](crate::recovery::doubt), hears
 //! them before anything is signed, and takes back what its log lacks.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,14 +15,12 @@ use tickproof_feed::wire::endpoint;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use crate::agreement::Agreement;
 use crate::clock::Clock;
 use crate::command::Command;
 use crate::consensus::Term;
 use crate::recovery::lineup;
 use crate::recovery::newest_page::{self, FETCH_TIME};
-use crate::recovery::relay_heads::{Finding, REDIAL, compare, hear_relays, needs_stints};
-use crate::recovery::runs::Runs;
+use crate::recovery::relay_heads::{Finding, REDIAL, compare, hear_relays, hear_until, needs_stints};
 use crate::recovery::state::Recovery;
 use crate::recovery::take_back::{commit, declare_fork, take_back};
 use crate::register::Registrar;
@@ -35,9 +33,6 @@ const HEAR_EVERY: Duration = Duration::from_secs(5);
 
 /// The least time between two heads in the log.
 const RECORD_GAP: Duration = Duration::from_millis(2);
-
-/// How long a member has to say that the witnesses have proven its run.
-const MEMBER_TIME: Duration = Duration::from_secs(2);
 
 pub(crate) const HEARING: &str =
     "asking the witnesses for their newest heads, as after every start from cold";
@@ -59,13 +54,13 @@ pub(crate) async fn guard<T>(node: &Recovery, clock: &Clock, door: &watch::Sende
     }
 }
 
-/// Ends once members are in doubt or unproven, or with an error once this node is out of touch with a majority.
+/// Ends once members are in doubt, or with an error once this node is out of touch with a majority.
 async fn lead<T>(node: &Recovery, clock: &Clock, door: &watch::Sender<Result<T, String>>) -> Result<()> {
     let steering = node.steering.lock().await;
     let term = node.consensus.lead().await?;
     node.agreement.ask_anew();
     let mut registrar = Registrar::new(node, term);
-    if !node.agreement.is_current() {
+    if !node.agreement.is_current() || node.ledger.lock().seats.0.is_empty() {
         start_from_cold(node, clock, term, door, &mut registrar).await?;
         node.agreement.set_current(true);
     }
@@ -80,14 +75,6 @@ async fn lead<T>(node: &Recovery, clock: &Clock, door: &watch::Sender<Result<T, 
             node.agreement.set_current(false);
             Ok(())
         }
-        () = until_cold(&node.agreement) => Ok(()),
-    }
-}
-
-/// Waits until the witnesses are needed again, as when too few members have heard what the witnesses proved.
-async fn until_cold(agreement: &Agreement) {
-    while timeout(MEMBER_TIME, agreement.until_runs(Runs::is_cold)).await.is_err() {
-        agreement.change_runs(Runs::forget_witnessed);
     }
 }
 
@@ -100,27 +87,18 @@ async fn start_from_cold<T>(
     registrar: &mut Registrar<'_>,
 ) -> Result<()> {
     let (agreement, doubt) = (&node.agreement, &node.agreement.doubt);
-    // The runs that are to be proven, and the relays that have answered since all of those caught up.
-    let (mut unproven, mut heard) = (BTreeSet::new(), BTreeSet::new());
-    // Outside a recovery, a proven majority ends the hearing. A leader that has just restarted finds one within moments.
-    let mut may_be_warm = !doubt.blocks() && !node.ledger.lock().is_halted();
+    let mut heard = BTreeSet::new();
     *node.cold_start.lock() = HEARING.into();
     loop {
         agreement.set_current(false);
-        if !agreement.runs(|runs, members| runs.has_majority_with(members, &unproven)) {
-            agreement.until_runs(|runs, members| runs.has_majority_with(members, &runs.unproven())).await;
-            unproven = agreement.runs(|runs, _| runs.unproven());
-            heard.clear();
-        }
-        let has_asked = tokio::select! {
-            biased;
-            () = agreement.until_runs(Runs::is_warm), if may_be_warm => false,
-            answers = hear_relays(node, true) => {
-                heard.extend(answers.keys().map(|relay| endpoint(relay).to_owned()));
-                true
-            }
+        // No register knows what was signed before its first mark.
+        let (witnesses, is_unmarked) = (node.relays.named(), node.ledger.lock().seats.0.is_empty());
+        let is_enough = |heard: &BTreeMap<String, _>| {
+            let has_all = witnesses.all().iter().all(|it| heard.contains_key(it));
+            has_all || !is_unmarked && witnesses.is_majority(|it| heard.contains_key(it))
         };
-        may_be_warm &= has_asked && !doubt.blocks();
+        let answers = hear_until(node, true, |heard| node.relays.plan().is_none() && is_enough(heard)).await;
+        heard.extend(answers.keys().map(|relay| endpoint(relay).to_owned()));
         // No publisher may be waiting for epochs that are about to be dropped.
         door.subscribe().wait_for(Result::is_err).await.map(drop)?;
         if !take_back(node, term, &heard).await? {
@@ -136,24 +114,9 @@ async fn start_from_cold<T>(
             );
             continue;
         }
-        let is_cold = !agreement.runs(Runs::has_proven_majority);
-        let (witnesses, mut missing) = (node.relays.named(), Vec::new());
-        let is_unnamed = node.ledger.lock().witnesses != witnesses;
-        // No register knows what was signed before its first mark.
-        if is_cold || is_unnamed || node.ledger.lock().seats.0.is_empty() {
-            if !has_asked {
-                continue;
-            }
-            missing.extend(witnesses.all().into_iter().filter(|it| !heard.contains(endpoint(it))));
-            let ledger = node.ledger.lock();
-            // Their former folders may have held the only copies of a trade.
-            if !is_unnamed
-                && ledger.recorded.end > ledger.initial_end
-                && witnesses.is_majority(|it| node.relays.is_new(it))
-            {
-                missing.extend(witnesses.all().into_iter().filter(|it| node.relays.is_new(it)));
-            }
-        }
+        let mut missing = Vec::from_iter(
+            witnesses.all().into_iter().filter(|it| is_unmarked && !heard.contains(endpoint(it))),
+        );
         // What is given up may be signed anew only in a new timeline.
         for (relay, head) in node.relays.ever_shown() {
             if matches!(compare(node, &head).await, Finding::Lacking | Finding::Contradicted) {
@@ -164,30 +127,23 @@ async fn start_from_cold<T>(
         missing.retain(|_| !node.ledger.lock().is_halted());
         node.missing_witnesses.lock().clone_from(&missing);
         if missing.is_empty() {
-            if is_unnamed && !node.ledger.lock().is_halted() {
+            if node.ledger.lock().witnesses.present.is_empty() && !node.ledger.lock().is_halted() {
                 commit(node, term, Command::Witnesses(witnesses)).await?;
             }
             let may_be_signed = registrar.fence().await?;
-            // Before any run is proven, or the next leader would not know of the stop.
-            if is_cold || node.ledger.lock().is_halted() {
-                let now = node.feed.epoch_at(clock.agreed().await).unwrap_or_default();
-                let at = now.max(node.ledger.lock().open.epoch).next();
-                // A history that not even the witnesses know of may have other epochs in the place of the closed ones.
-                let stint = if may_be_signed { Command::Resume { at } } else { Command::Restart { at } };
-                commit(node, term, stint).await?;
-            }
-            if is_cold {
-                if !agreement.runs(|runs, members| runs.has_majority_with(members, &unproven)) {
-                    continue;
-                }
-                agreement.change_runs(|runs| runs.note_witnessed(unproven));
-            }
-            return Ok(());
+            let now = node.feed.epoch_at(clock.agreed().await).unwrap_or_default();
+            let at = now.max(node.ledger.lock().open.epoch).next();
+            // A history that not even the witnesses know of may have other epochs in the place of the closed ones.
+            return commit(
+                node,
+                term,
+                if may_be_signed { Command::Resume { at } } else { Command::Restart { at } },
+            )
+            .await;
         }
         *node.cold_start.lock() = format!(
-            "no answer from {}, or only a new folder. After most members were down, they sign nothing until the witnesses \
-             have confirmed that their disks are not old copies. Start those with their newest credentials, or run \
-             `tickproof recover --without ADDRESS` for each that is gone",
+            "no answer from {}. A feed's first start needs every witness, to confirm that the members' disks are not old \
+             copies. Start those with their newest credentials, or run `tickproof recover --without ADDRESS` for each that is gone",
             missing.join(", ")
         );
         sleep(REDIAL).await;

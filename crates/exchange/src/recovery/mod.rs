@@ -31,7 +31,6 @@ mod replaced_members;
 pub(crate) mod restore;
 pub(crate) mod resume;
 pub(crate) mod retentions;
-pub(crate) mod runs;
 pub(crate) mod salvage;
 pub(crate) mod state;
 pub(crate) mod take_back;

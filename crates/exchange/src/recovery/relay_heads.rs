@@ -18,7 +18,7 @@ use crate::recovery::state::Recovery;
 /// How long a relay has for each answer, and how long one that is not on this node's list has to call.
 pub(crate) const HEARING_TIME: Duration = Duration::from_secs(3);
 
-/// How long other relays have after the last witness, outside a recovery.
+/// How long other relays have once enough have answered.
 const OTHERS_TIME: Duration = Duration::from_millis(200);
 
 /// The pause before a relay is called again at a cold start, when it may be starting too.
@@ -27,6 +27,15 @@ pub(crate) const REDIAL: Duration = Duration::from_millis(50);
 /// Asks the relays, and gives the genuine head, if any, of each that answers. This node's list may be old, so it takes theirs
 /// meanwhile, and swaps spent names and lineups. If it must `insist`, it calls again those that do not answer.
 pub(crate) async fn hear_relays(node: &Recovery, insist: bool) -> BTreeMap<String, Option<Head>> {
+    hear_until(node, insist, |_| false).await
+}
+
+/// The same, but it ends soon after those that have answered are enough.
+pub(crate) async fn hear_until(
+    node: &Recovery,
+    insist: bool,
+    is_enough: impl Fn(&BTreeMap<String, Option<Head>>) -> bool,
+) -> BTreeMap<String, Option<Head>> {
     let deadline = Instant::now() + HEARING_TIME;
     let ask = |relay: String| async move {
         loop {
@@ -43,10 +52,7 @@ pub(crate) async fn hear_relays(node: &Recovery, insist: bool) -> BTreeMap<Strin
     loop {
         let relays_changed = node.relays.changed();
         answers.extend(node.relays.asked().into_iter().filter(|relay| asked.insert(relay.clone())).map(ask));
-        if insist
-            && node.relays.plan().is_none()
-            && node.relays.named().all().iter().all(|it| heard.contains_key(it))
-        {
+        if is_enough(&heard) {
             ends_at.get_or_insert(Instant::now() + OTHERS_TIME);
         }
         let answer = tokio::select! {
@@ -170,7 +176,7 @@ pub(crate) async fn needs_stints(node: &Recovery, own: &View, head: &Head) -> bo
         && node.outlet.signed_head(head.epoch).await.is_none()
 }
 
-/// Whether every witness answers, and no relay shows a head that is not this history's.
+/// Whether every relay answers, and none shows a head that is not this history's.
 pub(crate) async fn all_agree(node: &Recovery) -> bool {
     let heard = hear_relays(node, false).await;
     for head in heard.values().flatten() {
@@ -178,7 +184,7 @@ pub(crate) async fn all_agree(node: &Recovery) -> bool {
             return false;
         }
     }
-    node.relays.awaited().iter().all(|relay| heard.contains_key(relay))
+    node.relays.asked().iter().all(|relay| heard.contains_key(relay))
 }
 
 pub(crate) fn how_to_give_up(address: &str) -> String {

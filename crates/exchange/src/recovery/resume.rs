@@ -5,7 +5,7 @@
 //! cannot wait: relays count their retention in epochs, so signing an outage's epochs makes them delete what they hold.
 //! For the same reason it lets a member that [keeps more](crate::recovery::retentions) go first.
 //!
-//! A node that lost its disk after a clean stop needs neither, once it has copied all that it then had.
+//! A node that has started [from cold](crate::register::cold) beside a sound log needs neither, once it has copied that.
 
 use std::convert::Infallible;
 use std::future::ready;
@@ -28,7 +28,7 @@ pub(crate) async fn run(node: &Recovery, mark: Mark) -> Result<()> {
     let doubt = &node.agreement.doubt;
     // Until then its log may never reach the floor, and the members' word may be of disks that are lost first.
     node.consensus.caught_up().await;
-    let mut has_regained_log = node.consensus.has_regained_sound_log() && doubt.is_own();
+    let mut has_regained_log = node.consensus.has_sound_floor() && doubt.is_own();
     loop {
         node.set_ready(false);
         doubt.until_own(true).await;

@@ -4,6 +4,7 @@
 //! members build that epoch, and records a head only once most witnesses hold its mark. `docs/exchange-safety.md` has the
 //! argument, and `tests/model/register.rs` checks it.
 
+pub(crate) mod cold;
 mod fence;
 mod marks;
 mod registrar;

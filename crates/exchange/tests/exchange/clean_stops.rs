@@ -22,11 +22,11 @@ fn beside_a_restart() -> (Cluster, [u64; 2]) {
 #[ignore = "long"]
 fn a_member_stops_again_before_any_leader_is_elected() {
     let (mut cluster, [other, restarted]) = beside_a_restart();
-    // It can keep a position, but can save neither a vote nor an entry.
+    // It answers, but can save neither a vote nor an entry.
     *cluster.machines[&other].disk.lock() = Disk::Hangs;
     *cluster.machines[&other].muzzle.lock() = Some(Box::new(|| true));
     *cluster.machines[&restarted].muzzle.lock() = None;
-    cluster.wait_for_reason(restarted, "waiting for a leader to say what is committed");
+    eventually("it has a floor", || (cluster.status(restarted).term > 1024).then_some(()));
     cluster.stop(restarted);
     *cluster.machines[&other].disk.lock() = Disk::Working;
     *cluster.machines[&other].muzzle.lock() = None;
@@ -49,18 +49,12 @@ fn a_member_stops_while_the_third_is_still_starting() {
     cluster.finish(5);
 }
 
-/// See `journal/bugs/clean-stop-during-an-election.md`.
 #[test]
 #[ignore = "long"]
-#[should_panic(expected = "they wait for the dead member")]
-fn known_issue_and_that_start_outlasts_the_stop() {
+fn and_that_start_outlasts_the_stop() {
     let (mut cluster, [other, restarted]) = beside_a_restart();
     cluster.stop(other);
     *cluster.machines[&restarted].muzzle.lock() = None;
     cluster.restart(other);
-    let waiting = eventually("it goes on, or gives up", || {
-        Some(cluster.status(other).waiting)
-            .filter(|why| why.as_ref().is_none_or(|why| why.contains("--without")))
-    });
-    assert_eq!(waiting, None, "they wait for the dead member");
+    cluster.finish(5);
 }

@@ -12,6 +12,7 @@ use crate::cluster::{Cluster, QUIET, eventually, topology};
 use crate::machine::Disk;
 use crate::restores::{copy, put_back, start_all, stop_and_keep_only_the_wanted};
 use crate::scene::ALL;
+use crate::witnesses::Witness;
 
 fn running() -> Cluster {
     Cluster::running(&Topology { epoch_ms: 100, ..topology(3, 3) })
@@ -50,7 +51,7 @@ fn a_leader_whose_clock_is_at_the_genesis_does_not_take_the_feed_for_new() {
     let end = open_epoch(&cluster);
     thread::sleep(QUIET);
     cluster.kill(&[leader]);
-    cluster.witnesses[1].stop();
+    cluster.witnesses[1..].iter_mut().for_each(Witness::stop);
     cluster.machines[&leader].clock_offset_ns.store(-3600 * 1_000_000_000, Ordering::SeqCst);
     start_all(&mut cluster);
     assert_waits_for_its_witness(&cluster, end);
@@ -147,9 +148,8 @@ fn members_that_restart_in_turn_as_soon_as_each_is_ready_need_only_most_witnesse
 
 #[test]
 #[ignore = "long"]
-fn nor_do_members_that_stop_cleanly_in_turn_while_another_is_down() {
+fn members_stop_cleanly_in_turn_while_another_is_down() {
     let mut cluster = running();
-    cluster.witnesses[1].stop();
     let [leader, follower, dead] = cluster.roles();
     ALL.into_iter().for_each(|id| wait_until_ready(&cluster, id));
     cluster.kill(&[dead]);
@@ -164,10 +164,10 @@ fn nor_do_members_that_stop_cleanly_in_turn_while_another_is_down() {
 
 #[test]
 #[ignore = "long"]
-fn a_clean_stop_proves_nothing_of_a_run_that_was_not_proven() {
+fn a_clean_stop_spares_no_start_its_witnesses() {
     let mut cluster = running();
-    cluster.witnesses[1].stop();
     cluster.kill(&ALL);
+    cluster.witnesses[1..].iter_mut().for_each(Witness::stop);
     let end = open_epoch(&cluster);
     start_all(&mut cluster);
     for id in ALL {
@@ -180,7 +180,7 @@ fn a_clean_stop_proves_nothing_of_a_run_that_was_not_proven() {
 
 #[test]
 #[ignore = "long"]
-fn nor_of_a_disk_that_is_rolled_back_afterwards() {
+fn nor_one_whose_disk_is_rolled_back_afterwards() {
     let mut cluster = running();
     let [_, follower, dead] = cluster.roles();
     cluster.stop(follower);
@@ -200,7 +200,7 @@ fn nor_of_a_disk_that_is_rolled_back_afterwards() {
 /// A hearing waits 3 s for a silent witness.
 #[test]
 #[ignore = "long"]
-fn a_leader_that_has_just_restarted_does_not_wait_for_a_witness_beside_a_proven_majority() {
+fn a_leader_that_has_just_restarted_does_not_wait_for_a_witness() {
     let mut cluster = running();
     cluster.witnesses[1].stop();
     // The new leader must have seen no epoch closed since its start. If another's log is as long, that one may win.

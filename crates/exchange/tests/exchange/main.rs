@@ -32,6 +32,7 @@ mod relay;
 mod repeated_replacements;
 mod replacement;
 mod reports;
+mod restarts;
 mod restores;
 mod scene;
 mod slow_disks;

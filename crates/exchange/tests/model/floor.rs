@@ -6,10 +6,6 @@
 //! replaced through a joint membership, by a node that is already known to all as a learner. The model allows more than the
 //! code does: a leader may write after its own removal, and send a learner what its own disk lacks.
 //!
-//! A node that stops cleanly may leave its position with any keepers, if no other is kept. A keeper ties it to the
-//! first run that asks. That run may get it from all of them at any later instant, however many answers were lost.
-//! Entries that the stopped run had itself logged do not void it, nor do earlier leaders' in the place of committed ones.
-//!
 //! A leader may hand over to any node, which then campaigns at once, however late the request comes.
 //!
 //! In a survey all but one answer at the same instant, and the last at any later one. Spreading the
@@ -32,10 +28,6 @@ enum Rule {
     AskVoters,
     /// Leaves out a replaced member even if it wrote the newest entry.
     SkipTheOldLeader,
-    /// A position that one run has asked for is handed to the next as well.
-    ReusePosition,
-    /// A keeper does not void a position when it logs a boot id or a membership.
-    IgnoreAdmissions,
     /// A node that is handed the lead campaigns whatever its floor, as openraft would.
     TakeOverBelowTheFloor,
 }
@@ -52,15 +44,7 @@ impl<const N: usize> Model<N> {
     /// The number of states, or the broken promise.
     fn check(&self) -> Result<usize, &'static str> {
         let (ballots, surveys, committed) = Default::default();
-        let first = State {
-            nodes: [Node::default(); N],
-            ballots,
-            surveys,
-            surveys_used: 0,
-            committed,
-            position: None,
-            claimed: false,
-        };
+        let first = State { nodes: [Node::default(); N], ballots, surveys, surveys_used: 0, committed };
         let mut unexplored = match self.replaces {
             true => vec![first.before_a_replacement(0), first.before_a_replacement(N - 2)],
             false => vec![first],
@@ -138,22 +122,11 @@ impl<const N: usize> Model<N> {
         if self.replaces && node.running == ballot && is_settled && log.members() < AFTER {
             step(&|next| {
                 next.ballots[b].log = Some(log.with_next_members(ballot));
-                self.admit(next, i);
             });
         }
         for entries in (proposed.len() + 1..=log.len()).map(|length| log.prefix(length)) {
             step(&|next| {
                 next.adopt(i, ballot);
-                let mut boots = state.surveys.iter().filter_map(|survey| survey.boot);
-                let has_boot = boots
-                    .any(|(by, length)| by == ballot && (own.len() + 1..=entries.len()).contains(&length));
-                let was_logged = state.position.is_some_and(|(_, (by, length), committed)| {
-                    by == ballot && entries.len() <= length
-                        || ballot <= committed.0 && entries.len() <= committed.1
-                });
-                if !was_logged && (has_boot || !own.holds(entries) && entries.members() != own.members()) {
-                    self.admit(next, i);
-                }
                 let follower = &mut next.nodes[i];
                 follower.disk = if follower.disk.holds(entries) { follower.disk } else { entries };
                 follower.acknowledged[b] = follower.acknowledged[b].max(entries.len());
@@ -171,27 +144,6 @@ impl<const N: usize> Model<N> {
         Ok(())
     }
 
-    /// Node `i` logs a boot id or a membership.
-    fn admit(&self, state: &mut State<N>, i: usize) {
-        if state.nodes[i].keeps && self.rule != Rule::IgnoreAdmissions {
-            state.void_position();
-        }
-    }
-
-    /// The sets of keepers, as bit masks, with which node `i` could leave its position.
-    fn keepers(&self, state: &State<N>, i: usize) -> impl Iterator<Item = u32> {
-        let members = |node: &Node| state.log_of(node).members();
-        let (node, own) = (state.nodes[i], members(&state.nodes[i]));
-        // The model starts with the learner known to all, which in the code is already no settled membership.
-        let is_settled = !self.replaces || own == AFTER && state.committed.members() == AFTER;
-        let is_able = |node: &Node| !node.recovering && node.floor == (0, 0) && node.role.votes_in(own);
-        let able = (0..N).filter(|&k| k != i && is_able(&state.nodes[k]) && members(&state.nodes[k]) == own);
-        let able = able.fold(0, |mask, k| mask | 1 << k);
-        let needed = (N as u32 - 1) / 2;
-        let may_leave = state.position.is_none() && is_settled && is_able(&node);
-        (1..1u32 << N).filter(move |set| may_leave && set & !able == 0 && set.count_ones() == needed)
-    }
-
     fn restart(&self, state: &State<N>, i: usize, step: &mut impl Step<N>) {
         let node = state.nodes[i];
         if state.surveys_used == self.restarts {
@@ -207,9 +159,6 @@ impl<const N: usize> Model<N> {
         for (ballot, disk) in old.map(|disk| (disk.position().0, disk)).chain([(node.ballot, node.disk)]) {
             let loses = (ballot, disk) != (node.ballot, node.disk);
             let restart = |next: &mut State<N>| {
-                if node.keeps || node.left && state.claimed {
-                    next.void_position();
-                }
                 // The first round only notes boot ids, so a restart before the second answer voids the survey.
                 for survey in (0..state.surveys_used).filter(|survey| node.answered & (1 << survey) == 0) {
                     if self.rule != Rule::OneRound {
@@ -222,20 +171,6 @@ impl<const N: usize> Model<N> {
                     Node { ballot, disk, floor: (0, 0), running: 0, recovering, lossy, ..next.nodes[i] };
             };
             step(&restart);
-            // A clean stop has synced the leader's own log, so a disk that lags that has lost something.
-            let own = state.log_of(&node);
-            for keepers in self.keepers(state, i).filter(|_| may_lose || disk == own) {
-                step(&|next| {
-                    restart(next);
-                    let committed = (0..=own.len())
-                        .map(|length| own.prefix(length))
-                        .rfind(|it| state.committed.holds(*it));
-                    next.position =
-                        Some((node.ballot, own.position(), committed.unwrap_or_default().position()));
-                    (next.nodes[i].left, next.nodes[i].lossy) = (true, next.nodes[i].lossy || disk != own);
-                    (0..N).for_each(|k| next.nodes[k].keeps = keepers & 1 << k != 0);
-                });
-            }
         }
     }
 
@@ -250,10 +185,6 @@ impl<const N: usize> Model<N> {
             }
             next.end_survey(i);
             (next.nodes[i].floor, next.nodes[i].recovering) = (floor, false);
-            // This run has no more use for it, and no other can have it.
-            if node.left && next.claimed {
-                next.void_position();
-            }
         };
         let hear = |next: &mut State<N>, other: usize| {
             let (log, found) = (state.log_of(&state.nodes[other]), &mut next.surveys[s]);
@@ -262,21 +193,7 @@ impl<const N: usize> Model<N> {
                 (found.last, found.members) = (log.position(), log.members());
             }
             next.nodes[other].answered |= bit;
-            if node.left && state.nodes[other].keeps && self.rule != Rule::ReusePosition {
-                next.claimed = true;
-                if !node.recovering {
-                    next.void_position();
-                }
-            }
         };
-        if let Some((ballot, last, _)) = state.position.filter(|_| node.left && node.recovering) {
-            step(&|next| {
-                take_floor(next, ballot, last);
-                if self.rule != Rule::ReusePosition {
-                    next.void_position();
-                }
-            });
-        }
         let is_enough = |found: Survey| {
             let own = state.log_of(&node);
             let (last, members) = (own.position(), own.members()).max((found.last, found.members));
@@ -313,13 +230,11 @@ impl<const N: usize> Model<N> {
                 });
             }
         }
-        for (l, leader) in state.nodes.iter().enumerate().filter(|_| node.recovering && found.boot.is_none())
-        {
+        for leader in state.nodes.iter().filter(|_| node.recovering && found.boot.is_none()) {
             let Some(log) = state.ballots[leader.running as usize].log else { continue };
             step(&|next| {
                 next.ballots[leader.running as usize].log = Some(log.with(leader.running));
                 next.surveys[s].boot = Some(log.with(leader.running).position());
-                self.admit(next, l);
             });
         }
         if let Some(boot) = found.boot.filter(|boot| state.can_commit(*boot)) {
@@ -368,8 +283,6 @@ fn every_simpler_rule_breaks_a_promise() {
     explore::<3>(Rule::NoBallotInTheFloor, 1, 1).unwrap_err();
     explore::<5>(Rule::AskAllButOne, 1, 1).unwrap_err();
     explore::<5>(Rule::OneRound, 1, 2).unwrap_err();
-    explore::<3>(Rule::ReusePosition, 1, 2).unwrap_err();
-    explore::<3>(Rule::IgnoreAdmissions, 2, 2).unwrap_err();
     explore::<3>(Rule::TakeOverBelowTheFloor, 2, 1).unwrap_err();
 }
 

@@ -2,8 +2,8 @@
 //!
 //! One entry is committed on a majority. Disks are then lost, and come back empty or from an earlier backup. A survey hears
 //! everyone in one step, and `floor` shows that its floor holds while a minority has lost something. The entry's place may be
-//! used again only in a new generation. A node that has caught up may also lose its disk after a clean stop, and then gets
-//! its position back with no survey. That floor is never lowered. The model leaves out that a floor from a survey can be.
+//! used again only in a new generation. The model leaves out that a floor can be lowered, and starts from cold, which
+//! `register` has.
 
 use rustc_hash::FxHashSet;
 
@@ -17,10 +17,6 @@ enum Rule {
     AlwaysLeap,
     /// Others need only be whole, as restored ones are too.
     WholeIsSound,
-    /// A node that has its position back leaps unless it hears a sound majority, which one silent member can prevent.
-    LeapAfterCleanStop,
-    /// Its floor is lowered once nobody has the entry.
-    LowerThePosition,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -31,7 +27,6 @@ struct Node {
     /// Whether its floor has the entry, once it has one.
     floor: Option<bool>,
     has_leapt: bool,
-    has_position: bool,
 }
 
 fn explore<const N: usize>(rule: Rule, losses: usize) -> Result<(), &'static str> {
@@ -57,24 +52,6 @@ fn explore<const N: usize>(rule: Rule, losses: usize) -> Result<(), &'static str
             };
             for is_whole in [false, true].into_iter().filter(|_| lost < losses) {
                 next(Node { is_whole, is_in_doubt: true, ..Node::default() }, lost + 1);
-                if node.floor.is_some_and(|floor| node.has_entry || !floor) {
-                    let has_leapt = node.has_leapt || rule == Rule::LeapAfterCleanStop;
-                    let floor = Some(node.has_entry);
-                    next(
-                        Node {
-                            has_entry: false,
-                            is_whole,
-                            is_in_doubt: true,
-                            floor,
-                            has_leapt,
-                            has_position: true,
-                        },
-                        lost + 1,
-                    );
-                }
-            }
-            if rule == Rule::LowerThePosition && node.has_position && count(&|it| it.has_entry) == 0 {
-                next(Node { floor: Some(false), ..node }, lost);
             }
             if node.floor.is_none() && count(&|node| !node.is_whole) <= N / 2 {
                 let is_sound = |it: &Node| it.is_whole && (!it.is_in_doubt || rule == Rule::WholeIsSound);
@@ -91,7 +68,5 @@ fn explore<const N: usize>(rule: Rule, losses: usize) -> Result<(), &'static str
 fn a_generation_starts_if_and_only_if_a_majority_may_have_lost_its_logs() {
     explore::<3>(Rule::AsBuilt, 4).and(explore::<5>(Rule::AsBuilt, 6)).unwrap();
     assert_eq!(explore::<3>(Rule::AlwaysLeap, 1), Err(NEEDLESS));
-    assert_eq!(explore::<3>(Rule::LeapAfterCleanStop, 1), Err(NEEDLESS));
-    assert_eq!(explore::<3>(Rule::LowerThePosition, 2), Err(REUSED));
     assert_eq!(explore::<3>(Rule::WholeIsSound, 2), Err(REUSED));
 }

@@ -2,13 +2,16 @@
 //! given that, that there is one signed history. `doubt` shows that it stays one when a majority loses its logs, and
 //! `generations` that logs from before that do no harm, and `reports` that heads which were built from them do none.
 //! `leaps` shows when a generation must start, and `successors` that other members can go on from a backup.
-//! `timelines` shows that whatever is given up is signed anew only in a new timeline, and `witnesses` that disks which were
+//! `timelines` shows that whatever is given up is signed anew only in a new timeline, and `register` that disks which were
 //! rolled back sign nothing anew. `amendments` shows that the record of a bust is true wherever the log takes it.
 //! `stints` shows that stints tell where any two histories part, and `taking_back` that no restart spoils a take-back.
 
 mod amendments;
 #[path = "../../src/recovery/checklist.rs"]
 mod checklist;
+#[allow(dead_code, reason = "the model asks only whether there is an obstacle")]
+#[path = "../../src/register/cold.rs"]
+mod cold;
 mod doubt;
 mod floor;
 mod generations;
@@ -20,18 +23,13 @@ mod member;
 #[path = "../../src/ledger/pending.rs"]
 mod pending;
 mod register;
+mod reports;
+mod roles;
 #[allow(dead_code, reason = "the model has no recovery")]
 #[path = "../../src/register/rules.rs"]
-mod register_rules;
-mod reports;
-mod restarts;
-mod roles;
-#[allow(dead_code, reason = "the model lets a leader hear the witnesses whether or not it needs to")]
-#[path = "../../src/recovery/runs.rs"]
-mod runs;
+mod rules;
 mod state;
 mod stints;
 mod successors;
 mod taking_back;
 mod timelines;
-mod witnesses;

@@ -1,25 +1,27 @@
-//! Shows that nothing is signed twice when members, and a witness, forget. It runs the witness's own step and the leader's own
-//! rules, among members that run Raft.
+//! Shows that nothing is signed twice when members, and a witness, forget. It runs the witness's own step, and the leader's and
+//! a starting member's own rules, among members that run Raft.
 //!
 //! An entry stands for anything that is marked, and is signed once the leader finds it marked by most. An election, a survey and
 //! a call to a witness are single steps. Each member has the latest snapshot that it could have, since that makes it accept most.
 //! There is one timeline.
 
 use std::cell::RefCell;
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::hash::{BuildHasher, RandomState};
 
 use rustc_hash::FxHashSet;
 use tickproof_core::{Digest, Timeline};
 use tickproof_feed::register::{Change, Mark, Offer, Register, Shown, Term};
 
-use crate::register_rules::{self, Seats, Verdict, judge, lacked};
+use crate::cold::{Answer, highest_term, holder};
+use crate::rules::{self, Seats, Verdict, judge};
 
 const MEMBERS: usize = 4;
 /// Only witness 0 fails, and witness 3 can take its place.
 const WITNESSES: usize = 4;
 const MAX_ENTRIES: u8 = 5;
-const GENERATION: u8 = 16;
+/// How far a start from cold raises the term.
+const LEAP: u8 = 16;
 
 /// The contents of the two entries that replace member 2 by member 3, and of the first that holds seats.
 const JOINT: u8 = 20;
@@ -210,7 +212,7 @@ struct Own<'a> {
     snapshot: Log,
 }
 
-impl register_rules::Log for Own<'_> {
+impl rules::Log for Own<'_> {
     fn first_timeline(&self) -> Timeline {
         Timeline(0)
     }
@@ -317,6 +319,12 @@ impl Model {
         SEATS + known.iter().position(|it| *it == seats).unwrap() as u8
     }
 
+    fn voters(&self, log: Log) -> Vec<BTreeSet<u64>> {
+        let first = if self.case.members == 1 { 0b0001 } else { 0b0111 };
+        let sets = [(!log.holds(FINAL)).then_some(first), log.holds(JOINT).then_some(0b1011)];
+        sets.into_iter().flatten().map(|set| each(set).map(|i| i as u64).collect()).collect()
+    }
+
     fn is_quorum(&self, log: Log, members: u8) -> bool {
         let most = |set: u8| 2 * (members & set).count_ones() > set.count_ones();
         let first = if self.case.members == 1 { 0b0001 } else { 0b0111 };
@@ -391,9 +399,18 @@ impl Model {
         let ballot = |set| each(set).map(|i| s.members[i].ballot).max().unwrap();
         out.push((started(s.longest(0b1111), ballot(0b1111)), "floor from all", n));
         let heard = if self.case.rule == Rule::StartOnTwoWitnesses { 2 } else { 3 };
-        for set in self.sets(n).filter(|set| self.is_quorum(s.longest(*set), *set)) {
+        for set in self.sets(n) {
+            // It may hear of no leader although one works, and no member knows that its disk is old.
+            let answers = Vec::from_iter(each(set).map(|i| Answer {
+                id: i as u64,
+                last: s.members[i].log.id(),
+                has_lost_log: false,
+                leads: false,
+                is_in_touch: false,
+            }));
+            let Some(holder) = holder(&self.voters(s.longest(set)), &answers) else { continue };
             for first in self.lies(0, s.witnesses[0]) {
-                let (log, mut all) = (s.longest(set), s.witnesses);
+                let (log, mut all) = (s.members[holder as usize].log, s.witnesses);
                 all[0] = first;
                 let (own, mut shown) =
                     (self.own(s, log, Log(0)), self.shown(all.map(Some).into_iter().take(heard)));
@@ -401,14 +418,14 @@ impl Model {
                     let (index, hash) = (own.snapshot.len().into(), self.hash(own.snapshot));
                     shown[0].1.mark = Some(Mark { term: term(u8::MAX), index, hash });
                 }
-                if lacked(&own, &shown).is_some() {
+                let Ok(highest) = highest_term(&own, &self.seats(log).0, &Vec::from_iter(0..heard), &shown)
+                else {
                     if self.has_every_disk(s) {
                         return Err(HALTS);
                     }
                     continue;
-                }
-                let number =
-                    (all.iter().map(|it| it.term).fold(ballot(set), u8::max) / GENERATION + 1) * GENERATION;
+                };
+                let number = ballot(set).max(highest as u8) + LEAP;
                 let raise = |it: &mut Witness| *it = self.after(*it, number, Log(0), Log(0));
                 let raised = started(log, number).with(|s| s.witnesses[..heard].iter_mut().for_each(raise));
                 out.push((raised, "floor from a majority and the witnesses", n));

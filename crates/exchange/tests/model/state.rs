@@ -48,9 +48,6 @@ pub struct Node {
     pub recovering: bool,
     pub survey: Option<u8>,
     pub lossy: bool,
-    /// Whether [`State::position`] is this node's, or is kept by it.
-    pub left: bool,
-    pub keeps: bool,
     // What others know of this node, which outlives its disk. Sets are bit masks.
     pub started: u8,
     pub voted: u8,
@@ -85,11 +82,6 @@ pub struct State<const N: usize> {
     pub surveys: [Survey; MAX_SURVEYS],
     pub surveys_used: u8,
     pub committed: Log,
-    /// The ballot, the log position and the last committed entry of a clean stop, while all of its keepers would hand them
-    /// back.
-    pub position: Option<(u8, Position, Position)>,
-    /// Whether a keeper has tied it to the node's present run.
-    pub claimed: bool,
 }
 
 impl<const N: usize> State<N> {
@@ -139,11 +131,6 @@ impl<const N: usize> State<N> {
             let disk = self.log_of(&self.nodes[i]);
             self.nodes[i] = Node { ballot, disk, running: 0, ..self.nodes[i] };
         }
-    }
-
-    pub fn void_position(&mut self) {
-        (self.position, self.claimed) = (None, false);
-        self.nodes.iter_mut().for_each(|node| (node.left, node.keeps) = (false, false));
     }
 
     pub fn forget_answers(&mut self, survey: u8) {

@@ -102,7 +102,8 @@ pub(super) async fn keep(context: Arc<Context>, dir: PathBuf, members: Vec<Strin
         if is_cut_off || (follows_members && stands_still(&context)) {
             // A replaced node may keep its link and its old list. But this relay's lineup may be old too, so that
             // outranks an answer only while a listed relay can bring a newer one. The leader itself brings it to the operator's.
-            let is_own = node.credentials.as_ref().is_some_and(|it| it.certificate.holder == Holder::Operator);
+            let is_own =
+                node.credentials.as_ref().is_some_and(|it| it.certificate.holder == Holder::Operator);
             if is_own || fetch_lineup(node).await || is_cut_off {
                 answer = of_lineup(node, follows_file).map(|current| (current, true)).or(answer);
             }

@@ -37,9 +37,13 @@ const REDIAL: Duration = Duration::from_millis(50);
 pub(super) async fn tell_synced(context: Arc<Context>, keeper: Arc<Keeper>) {
     let (mut tasks, mut told) = (JoinSet::new(), BTreeMap::<String, AbortHandle>::new());
     loop {
-        let seats = context.node.roster.lineup.get().into_iter().flat_map(|it| it.lineup.members).take(MAX_SEATS);
-        let wanted = Vec::from_iter(context.sources.iter().filter_map(Source::link).chain(seats.map(|seat| seat.feed)));
-        told.extract_if(.., |address, task| task.is_finished() || !wanted.contains(address)).for_each(|(_, task)| task.abort());
+        let seats =
+            context.node.roster.lineup.get().into_iter().flat_map(|it| it.lineup.members).take(MAX_SEATS);
+        let wanted = Vec::from_iter(
+            context.sources.iter().filter_map(Source::link).chain(seats.map(|seat| seat.feed)),
+        );
+        told.extract_if(.., |address, task| task.is_finished() || !wanted.contains(address))
+            .for_each(|(_, task)| task.abort());
         while tasks.try_join_next().is_some() {}
         for address in wanted {
             let (node, keeper) = (context.node.clone(), keeper.clone());

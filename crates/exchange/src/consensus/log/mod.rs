@@ -25,7 +25,6 @@ use self::segments::{Record, Scan, Segments};
 use self::stopwatch::Stopwatch;
 use super::folder::Folder;
 use super::types::{Entry, LogId, Membership, Types, Vote, entry_bytes};
-use crate::command::Command;
 use crate::halt::Halt;
 
 const VOTE_FILE: &str = "vote";
@@ -55,7 +54,6 @@ struct Memory {
     /// Consecutive entries.
     entries: VecDeque<Entry>,
     bytes: usize,
-    admissions: Vec<Option<LogId>>,
     is_saving_vote: bool,
 }
 
@@ -66,9 +64,6 @@ impl Memory {
 
     fn push(&mut self, entry: Entry) {
         self.bytes += entry_bytes(&entry);
-        let admits =
-            matches!(entry.payload, EntryPayload::Membership(_) | EntryPayload::Normal(Command::Boot { .. }));
-        self.admissions.extend(admits.then_some(Some(entry.log_id)));
         self.entries.push_back(entry);
     }
 
@@ -79,8 +74,6 @@ impl Memory {
     }
 
     fn purge(&mut self, through: LogId) {
-        // A leader's snapshot may stand for any entries.
-        self.admissions.extend((Some(through) > self.last()).then_some(Some(through)));
         while let Some(entry) = self.entries.pop_front_if(|entry| entry.log_id.index <= through.index) {
             self.bytes -= entry_bytes(&entry);
         }
@@ -194,8 +187,7 @@ impl Log {
     pub(super) async fn set_aside(&self) -> io::Result<()> {
         {
             let memory = &mut *self.memory.lock();
-            let admissions = [&memory.admissions[..], &[None]].concat();
-            *memory = Memory { vote: memory.vote, admissions, ..Memory::default() };
+            *memory = Memory { vote: memory.vote, ..Memory::default() };
             self.queue(Work::SetAside)?;
         }
         // This waits for that. It stays whole, since a majority that is not would keep the newest log's holder from starting.
@@ -220,12 +212,6 @@ impl Log {
     /// The same for those after `position`.
     pub(super) fn bytes_after(&self, position: Option<LogId>) -> usize {
         self.memory.lock().range(position.next_index()..).map(entry_bytes).sum()
-    }
-
-    /// Where this run has logged anything that can let a node in without a survey: a boot id, a change of members or
-    /// a leader's snapshot. `None` stands for a log that was set aside. The list only grows.
-    pub(super) fn admissions(&self) -> Vec<Option<LogId>> {
-        self.memory.lock().admissions.clone()
     }
 
     /// The last membership among the entries.

@@ -85,10 +85,9 @@ fn no_relay_halts_the_swap_of_one_disk_after_a_restart_beside_a_dead_member() {
     swap_a_disk_after_a_restart(true);
 }
 
-/// Two members then start together, and may as well have gone on without the third and been rolled back.
 #[test]
 #[ignore = "long"]
-fn that_swap_needs_only_the_relays_answer_while_the_member_that_was_down_is_just_returning() {
+fn nor_while_the_member_that_was_down_is_just_returning() {
     swap_a_disk_after_a_restart(false);
 }
 
@@ -111,10 +110,6 @@ fn swap_a_disk_after_a_restart(has_returned: bool) {
         cluster.restart(down);
     }
     cluster.restart(erased);
-    if !has_returned {
-        cluster.wait_until_any_says(&format!("no answer from {}", relay.listed));
-        relay.is_silent.store(false, Ordering::SeqCst);
-    }
     cluster.finish(5);
 }
 
