@@ -29,6 +29,7 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | [netting-amendments](netting-amendments.md) | Busts and corrections are netted by holes, and a disturbed result is proven anew |
 | [last-prices-after-a-bust](last-prices-after-a-bust.md) | A relay states the page of the last trade that stands, and the verifier checks it |
 | [amendments-without-a-new-format](amendments-without-a-new-format.md) | Many amendments are served with no change to what is signed |
+| [publishers-progress](publishers-progress.md) | Every signature binds whether the publishers keep up, and each epoch's lag lies under later heads |
 | [logs-in-pieces](logs-in-pieces.md) | A long log of amendments is proven in pieces |
 | [starting-over](starting-over.md) | A refused query starts over before it ends |
 | **Exchange** | |

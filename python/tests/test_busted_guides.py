@@ -67,7 +67,7 @@ def test_the_settlement_price(venue: Network) -> None:
     amend(venue, (trade(venue, "100", "10000")[1], None))
     asked, checked = (
         subprocess.check_output(["bash", "-ec", script], cwd=venue.folder, env=WITH_PROGRAM, text=True)
-        for script in examples(title, "sh")
+        for script in examples(title, "sh")[1:]  # This venue reports no progress.
     )
     assert "vwap=100 " in asked
     assert json.loads(checked)["rows"] == [{"vwap": "100", "volume": "1"}]

@@ -44,11 +44,16 @@ def market(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Network]:
 
 def test_a_settlement_receipt(market: Network) -> None:
     title = "A settlement price with a receipt"
-    asked, checked = (
+    # On a busy machine the generator may lag by more than the default allows.
+    for action in (["enable"], ["lag", "3600"]):
+        command = [PROGRAM, "progress", *action, "--operator", "operator.toml"]
+        subprocess.run(command, cwd=market.folder, check=True)
+    named, asked, checked = (
         subprocess.check_output(["bash", "-ec", script], cwd=market.folder, env=WITH_PROGRAM, text=True)
         for script in examples(title, "sh")
     )
     proven = json.loads(checked)
+    assert "first lags by" in named
     assert f"vwap={proven['rows'][0]['vwap']} " in asked
     assert int(proven["end_ns"]) - int(proven["start_ns"]) == 300 * 10**9
     assert "symbol = 'COPPER' DURING" in proven["text"]

@@ -24,8 +24,7 @@ pub(super) struct Announcements {
 
 /// Why a subscriber of this `revision` cannot be served a feed with this `standing`, if it cannot.
 pub(super) fn outdated(revision: Revision, standing: Option<Standing>) -> Option<Declined> {
-    let reason =
-        "upgrade this client to release 0.6.0 or later, since this feed signs its publishers' progress";
+    let reason = "upgrade this client to release 0.6.0 or later";
     (standing.is_some() && revision < Revision::SOURCES).then(|| Declined::invalid(reason))
 }
 
