@@ -43,7 +43,6 @@ class Subscriber:
     first_epoch: int | None
     place: Place
     client: str
-    takes_datagrams: bool
     runs: list[Run]
     pauses: list[tuple[int, int]]
 
@@ -100,7 +99,6 @@ class History:
             start["first_epoch"],
             Place(start["place"]),
             start["client"],
-            start["takes_datagrams"],
             runs,
             [(a["at"], b["at"]) for a, b in zip(events("pause"), events("wake"), strict=True)],
         )

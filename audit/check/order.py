@@ -1,6 +1,6 @@
 """Each due result comes once and in order, to the end, and only lies are rejected."""
 
-from audit.check.history import History, Line, Subscriber
+from audit.check.history import History, Subscriber
 from audit.check.verdict import Promise, Verdict
 from audit.folder import SECOND, Place, bare
 from audit.query import Query
@@ -49,32 +49,16 @@ def _disorder(subscriber: Subscriber, number: int, query: Query, history: Histor
     return problems
 
 
-def _damaged_on_the_way(line: Line, subscriber: Subscriber, history: History) -> bool:
-    """A second damaged datagram cannot be told from a lie. A pause puts off reading it."""
-    for event in history.events["damaged"]:
-        if not subscriber.takes_datagrams or subscriber.name in event["only_once"]:
-            continue
-        woken = (wake for pause, wake in subscriber.pauses if pause < event["at"] + SECOND)
-        read_by = max([event["at"], *woken]) + SECOND
-        during = event["started"] < line.present_at and line.absent_at < read_by
-        if during and line.fields["relay"] == event["relay"]:
-            return True
-    return False
-
-
 def check_notices(subscriber: Subscriber, history: History, verdict: Verdict) -> None:
     for run in subscriber.runs:
         if run.stop["exited"] is not None:
             verdict.broken(Promise.PROGRESS, f"{subscriber.name} exited with {run.stop['exited']}")
-        for line in run.lines:
-            event, _, at = line
+        for event, _, at in run.lines:
             kind = event["event"]
             if kind == "result":
                 continue
             evidence = f"{subscriber.name} in epoch {history.settings.epoch_at(at)}: {event}"
-            if kind == "rejected" and _damaged_on_the_way(line, subscriber, history):
-                verdict.counts["rejections of datagrams that a fault damaged"] += 1
-            elif kind == "rejected" and bare(event["relay"]) not in history.settings.liars:
+            if kind == "rejected" and bare(event["relay"]) not in history.settings.liars:
                 verdict.broken(Promise.HONEST, evidence)
             elif kind == "rejected":
                 verdict.counts[f"lies rejected through: {subscriber.client}"] += 1

@@ -66,18 +66,11 @@ class Scenes:
             for queries in ([questions.BAIT], questions.RESTART_QUERIES) * 2
         ]
         time.sleep(1)
-        started = time.time_ns()
         sandbox.spoil_datagrams(
             name, node.host, ways[way], "postrouting" if way == "repeated" else "input"
         )
         time.sleep(1 + blow.lasts_s)
         packets = sandbox.mend(name)
-        if way.startswith("damaged"):
-            # Older subscribers may have had a damaged one before.
-            once = [guest.name for guest in guests if way == "damaged once"]
-            self._recorder.log.add(
-                "damaged", relay=node.feed_address, started=started, only_once=once
-            )
         for guest in guests:
             guest.stop()
         return {"hit": packets > 0, "way": way, "packets": packets}

@@ -22,10 +22,6 @@ class Client(NamedTuple):
     group: int = SUBSCRIBERS
     library: bool = False
 
-    @property
-    def takes_datagrams(self) -> bool:
-        return not (self.scheme or "--no-datagrams" in self.flags or self.name == "js")
-
     def command(self, verb: str, feed: Path, relays: Sequence[str]) -> list[str]:
         """With no `relays` it uses the feed's list, where each is named without a scheme."""
         named = [word for relay in relays for word in ("--relay", self.scheme + relay)]

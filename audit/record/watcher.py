@@ -80,7 +80,6 @@ class Watcher:
             first_epoch=first_epoch,
             place=place,
             client=client.name,
-            takes_datagrams=client.takes_datagrams,
             argv=self._argv,
         )
         self.start()

@@ -196,7 +196,6 @@ class Story:
     events: list[Json] = field(default_factory=_events)
     market: bytes = MARKET
     stop_ms: int = 600
-    takes_datagrams: bool = True
     proven: list[Json] = field(default_factory=_proven)
     stored: Json = field(default_factory=_stored)
     receipt: dict[str, list[Json]] = field(default_factory=_receipt)
@@ -256,7 +255,6 @@ class Story:
         for name, queries in QUERIES.items():
             asked = {"queries": [asdict(query) for query in queries], "first_epoch": None}
             how = {"place": places[name], "client": self.clients[name]}
-            how["takes_datagrams"] = self.takes_datagrams
             events.append({"kind": "subscriber", "name": name} | how | asked)
         (folder / "events.jsonl").write_text("\n".join(map(json.dumps, events)))
         (folder / "growth.jsonl").write_text("\n".join(map(json.dumps, growth)))

@@ -66,7 +66,7 @@ class Amendments(unittest.TestCase):
     @mock.patch.dict(QUERIES, desk=[replace(NETTING[0], columns=LASTS), NETTING[1]])
     def test_last_prices_pass_over_busts_and_take_corrections(self) -> None:
         def show(story: Story, busted_close: str | None = None, last: str = "7") -> None:
-            tables = [
+            tables: list[list[tuple[str, str, str | None]]] = [
                 [("A", "-1.5", None), ("COPPER", "9100", None)],
                 [("A", "0.000000002", None), ("COPPER", "9100", None), ("ZINC", "3", None)],
                 [("A", "7", busted_close), ("COPPER", "9101", "9100"), ("ZINC", "3", None)],

@@ -7,7 +7,7 @@ from pathlib import Path
 from unittest import mock
 
 from audit.check.verdict import Promise, Verdict
-from audit.folder import MILLISECOND, SECOND, Json, Place, Settings
+from audit.folder import MILLISECOND, SECOND, Place, Settings
 from audit.tests.story import Restart, Story, amended, result
 
 Plant = Callable[[Story], object]
@@ -124,16 +124,6 @@ def heard_at(ms: int) -> Plant:
     return plant
 
 
-def blamed_after_damage(ms: int, once: bool = False, takes_datagrams: bool = True) -> Plant:
-    def plant(story: Story) -> None:
-        story.takes_datagrams = takes_datagrams
-        damage: Json = {"relay": "honest", "started": 0, "at": SECOND, "only_once": ["desk"] * once}
-        story.events.append({"kind": "damaged"} | damage)
-        story.desk.append((ms, {"event": "rejected", "relay": "honest", "reason": "a wrong root"}))
-
-    return plant
-
-
 def wrong_receipt(story: Story) -> None:
     for suffix in "answer", "proven":
         story.receipt[suffix][0]["rows"] = [{"volume": "2"}]
@@ -167,7 +157,6 @@ SOUND: dict[str, Plant] = {
     "an acknowledgement that a library missed": unheard,
     "a stream that a restore ends": forgotten("the exchange was restored"),
     "a symbol that has never traded": never_traded("TIN"),
-    "a relay blamed for damaged datagrams": blamed_after_damage(1500),
     "a head heard just in time": heard_at(810),
     "a refusal before a cut": lambda s: s.desk.append((290, {"event": "refused"})),
     "with its stale marks lost": restarted(Restart(at_ms=9000, lost_bytes=50)),
@@ -319,9 +308,6 @@ PLANTS: dict[str, tuple[Promise, Plant]] = {
     "late after a cut": (Promise.ON_TIME, lambda s: delay(s, 3, 1990)),
     "nothing after a cut": (Promise.ON_TIME, lambda s: s.event("owed").update(last=6)),
     "a client that met no lie": (Promise.TESTED, lambda s: s.clients.update(census="python")),
-    "blamed long after the damage": (Promise.HONEST, blamed_after_damage(2100)),
-    "blamed for one datagram": (Promise.HONEST, blamed_after_damage(500, once=True)),
-    "blamed on a stream": (Promise.HONEST, blamed_after_damage(500, takes_datagrams=False)),
     "a head heard late": (Promise.SIGNED_FIRST, heard_at(820)),
     "a trade backdated": (Promise.NOT_BACKDATED, lambda s: s.event("publisher").update(at=SECOND)),
     "refused after a cut": (Promise.ON_TIME, lambda s: s.desk.append((590, {"event": "refused"}))),
@@ -348,7 +334,7 @@ class Planted(unittest.TestCase):
     def test_a_promise_that_was_not_put_to_the_test_has_not_passed(self) -> None:
         self.assertIn("20 passed, 0 failed", judged(lambda _: None).report())
         self.assertIn(
-            "20 passed, 0 failed", judged(lambda s: s.events.remove(s.event("barred"))).report()
+            "19 passed, 0 failed", judged(lambda s: s.events.remove(s.event("barred"))).report()
         )
 
     def test_sound_variations_pass(self) -> None:

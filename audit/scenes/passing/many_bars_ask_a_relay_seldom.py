@@ -14,7 +14,8 @@ def scene():
         rig.spawn([PROGRAM, "generate", "--to", rig.publisher, "--symbols", 2, "--rate", 100], rig.dir / "market.log")
         time.sleep(15)
         interval = "--start", rig.genesis_ns, "--end", rig.end_ns(last)
-        done = rig.must("query", "--feed", rig.feed, *interval, "SELECT open FROM trades WHERE symbol = 'TIN' EVERY 20ms")
+        query = "SELECT open FROM trades WHERE symbol = 'TIN' EVERY 20ms"
+        done = rig.must("query", "--feed", rig.feed, *interval, query)
         bars, refusals = len(done.stdout.splitlines()), done.stderr.count("refused by")
         if bars != last + 1 or not 1 <= refusals <= 5:
             return f"{bars} bars of {last + 1} came with {refusals} refusals"
