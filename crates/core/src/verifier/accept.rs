@@ -57,7 +57,7 @@ impl Verifier {
                 {
                     let head = *self.keyring.verify(signed)?.head();
                     self.saw_signed(head.epoch, now);
-                    self.saw_standing((head.epoch, head.standing), None, now);
+                    self.saw_standing(head.epoch, head.standing, now);
                 }
                 Ok(Outcome::Ignored)
             }
@@ -133,7 +133,7 @@ impl Verifier {
         if !symbols.is_empty() {
             self.queue.push(Event::NeverTraded { query, symbols });
         }
-        self.saw_standing((anchor.epoch(), anchor.standing()), Some(query), now);
+        self.saw_standing(anchor.epoch(), anchor.standing(), now);
         let (slot, results) = (self.queries.get_mut(query).expect("it had progress"), answers.len());
         answers.first().inspect(|first| slot.note_arrival(self.clock.age(first.epoch(), now), now));
         slot.bytes = slot.bytes.saturating_add(bytes as u32);
@@ -164,7 +164,7 @@ impl Verifier {
 
         self.start_waiting(epoch, made, spread, now);
         self.cross(proof.head.head.serial, epoch)?;
-        self.saw_standing((epoch, proof.head.head.standing), None, now);
+        self.saw_standing(epoch, proof.head.head.standing, now);
         self.set_timers(now);
         Ok(Outcome::Time { epoch, made })
     }

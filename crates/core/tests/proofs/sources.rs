@@ -250,16 +250,24 @@ fn a_query_with_a_long_step_is_told_by_a_bare_head_or_a_proof_of_time() {
 }
 
 #[test]
-fn a_new_query_is_told_of_a_lapse_that_goes_on_but_not_of_an_old_one() {
+fn a_new_query_is_told_at_once_of_a_lapse_that_goes_on_but_never_of_an_old_one() {
     let mut exchange = Exchange::new(0);
-    for (lag_ms, epochs) in [(2000, 10), (10, 30), (2000, 10)] {
+    for (lag_ms, epochs) in [(2000, 10), (10, 30)] {
         exchange.lag_ms = Some(lag_ms);
         exchange.run(epochs);
     }
-    let mut user = User::timed(&mut exchange);
-    let query = user.subscribe(COUNT, Start::At(Epoch(50)));
+    // The answer to its nonce is too slow to be fresh, so the old head is the first that could count.
+    let mut user = User::new(&exchange);
+    user.now = end(39);
+    user.renew(&mut exchange, 2100 * MS);
+    user.subscribe(COUNT, Start::At(Epoch(40)));
     user.receive(&standing_of(&exchange, 5)).unwrap();
-    assert_eq!(user.told(), "");
-    user.hear(&exchange, query, 50);
-    assert_eq!(user.told(), "sourcesbehind 50");
+    assert!(!user.told().contains("sources"));
+
+    let (mut exchange, mut user, _) = watching(COUNT);
+    exchange.lag_ms = Some(2000);
+    user.renew(&mut exchange, 100 * MS);
+    assert_eq!(user.told(), "sourcesbehind");
+    user.subscribe("SELECT count FROM trades WINDOW 1h EVERY 1h ALIGNED", Start::Now);
+    assert!(user.told().starts_with("sourcesbehind"));
 }
