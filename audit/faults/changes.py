@@ -68,9 +68,9 @@ class Changes:
             self._recorder.log.add("backup", started=started, done=done)
         return done
 
-    def recover(self) -> int | None:
+    def recover(self, *flags: str) -> int | None:
         """Ends a restore, and admits the publisher again. Gives the new timeline's first epoch."""
-        said = self._run("recover", timeout_s=PROGRESS_TIMEOUT_S)
+        said = self._run("recover", *flags, timeout_s=PROGRESS_TIMEOUT_S)
         if not (first := re.search(r"from epoch (\d+)", said or "")):
             self._recorder.log.add("stuck", what=f"recover started no timeline: {said}")
             return None

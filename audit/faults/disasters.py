@@ -136,7 +136,7 @@ class Disasters:
         )
         killed = time.time_ns()
         self._restore(self._members)
-        if (first := self._changes.recover()) is not None:
+        if (first := self._changes.recover("--accept-loss=0-")) is not None:
             members = [member.feed_address for member in self._members]
             recorder.log.add("lost heads", first=first, before=killed, nodes=members)
         self._settle(what, started, hit=dropped > 0 and publisher.acknowledged_bytes() > 0)

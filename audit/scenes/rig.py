@@ -27,6 +27,8 @@ from audit.processes import STOP_TIMEOUT_S, AuditError, Children, Process, repla
 
 PROGRAM = os.environ["TICKPROOF"]
 BASE_PORT = int(os.environ.get("BASE_PORT", 18000))
+ANY_LOSS = "--accept-loss=0-"
+"""For a recovery beyond the fault model."""
 CONTROL = "--control" in sys.argv
 BEGAN = time.time()
 

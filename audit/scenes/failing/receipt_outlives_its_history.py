@@ -5,7 +5,7 @@ In the control it is checked with the new file.
 
 import shutil
 
-from audit.scenes.rig import CONTROL, Rig, main, need
+from audit.scenes.rig import ANY_LOSS, CONTROL, Rig, main, need
 
 
 def scene():
@@ -17,7 +17,7 @@ def scene():
         rig.must("watch", "--feed", rig.feed, *words, "SELECT count FROM trades WINDOW 1h")
         shutil.copy(rig.feed, old_feed)
         rig.restore(rig.dir / "backup", erased=rig.followers)
-        need("recovered 0 trades" in rig.recover().stdout, "the trade to be given up")
+        need("recovered 0 trades" in rig.recover(ANY_LOSS).stdout, "the trade to be given up")
         if "count=1" in rig.run("verify", "--feed", rig.feed if CONTROL else old_feed, receipt).stdout:
             return "the receipt proves a trade that was given up"
 

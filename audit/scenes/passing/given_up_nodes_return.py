@@ -4,7 +4,7 @@ in a second disaster. The operator then takes their history back, as the manual 
 Members and the listed relay keep trades for seconds. A subscriber runs throughout, and must count each history exactly.
 """
 
-from audit.scenes.rig import Rig, main, need, until
+from audit.scenes.rig import ANY_LOSS, Rig, main, need, until
 
 QUERY = "SELECT count FROM trades WINDOW 10m"
 
@@ -41,7 +41,7 @@ def scene():
         witness.kill(), erased.kill(), erased.wipe()
         listed.start(), archive.start(), erased.start()
         restore(lost)
-        rig.recover("--without", witness.address, "--without", given_up.address)
+        rig.recover(ANY_LOSS, "--without", witness.address, "--without", given_up.address)
         if problem := wrong("second", ["first"], 0):
             return problem
 
@@ -59,7 +59,7 @@ def scene():
         witness.argv[witness.argv.index(witness.data)] = rig.dir / "aside"
         restore(rig.members)
         witness.start(), erased.wipe(), erased.start()
-        rig.recover("--without", listed.address, "--without", archive.address)
+        rig.recover(ANY_LOSS, "--without", listed.address, "--without", archive.address)
         listed.start(), archive.start()
         return wrong("last", ["first", "given up"], 1)
 

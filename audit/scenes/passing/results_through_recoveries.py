@@ -4,7 +4,7 @@ Only the last is reported, no relay is blamed, and every later result is what a 
 A cursor that rests through the first two and a change of key is told nothing.
 """
 
-from audit.scenes.rig import PROGRAM, Rig, main, need, until
+from audit.scenes.rig import ANY_LOSS, PROGRAM, Rig, main, need, until
 
 QUERIES = [
     "SELECT count FROM trades WHERE symbol = 'TIN' WINDOW 5m",
@@ -53,7 +53,7 @@ def scene():
         rig.publish(["lost", "also lost"])
         catch_up()
         rig.restore(backup, erased=rig.followers)
-        rig.recover()
+        rig.recover(ANY_LOSS)
         rig.publish(["new"])
         epoch, got = catch_up()
         right = values(rig.watch("--from", epoch, *QUERIES), epoch)

@@ -3,7 +3,7 @@
 import shutil
 
 from audit.scenes.images import roll_back, take_image, waits_for
-from audit.scenes.rig import CONTROL, Rig, main, need, until
+from audit.scenes.rig import ANY_LOSS, CONTROL, Rig, main, need, until
 
 
 def scene():
@@ -19,7 +19,7 @@ def scene():
         roll_back(rig, member, [relay, witness])
         if not waits_for(member, witness.address):
             return "the member signs, although no witness knows its history"
-        rig.recover()
+        rig.recover(ANY_LOSS)
         (ack,) = rig.publish(["new"])
         if not until(lambda: watch.results()[-1]["epoch"] > ack["epoch"], 60 if CONTROL else 15):
             return "the subscriber gets no result"

@@ -3,7 +3,7 @@
 The subscriber must be told, and must then count only the trades of the new history.
 """
 
-from audit.scenes.rig import Rig, main, need, say, until
+from audit.scenes.rig import ANY_LOSS, Rig, main, need, say, until
 
 
 def scene():
@@ -22,7 +22,7 @@ def scene():
         given_up.kill()
         rig.restore(rig.dir / "backup", erased=rig.witnesses)
         behind.start()
-        done = rig.recover("--without", given_up.address)
+        done = rig.recover(ANY_LOSS, "--without", given_up.address)
         say(done.stderr, done.stdout)
         (later,) = rig.publish(["later"])
         counts = until(lambda: counts_since(later), 60)

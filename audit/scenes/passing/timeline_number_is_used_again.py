@@ -3,7 +3,7 @@
 Both recoveries give their keys one serial. A running subscriber must learn the second key, and be told.
 """
 
-from audit.scenes.rig import Rig, main, need, until
+from audit.scenes.rig import ANY_LOSS, Rig, main, need, until
 
 
 def scene():
@@ -20,7 +20,7 @@ def scene():
             for path, text in files.items():
                 path.write_text(text)
             rig.restore(backup, erased=rig.followers)
-            need("Key 1024" in rig.recover().stdout, "the same serial")
+            need("Key 1024" in rig.recover(ANY_LOSS).stdout, "the same serial")
             ack = rig.publish(refs)[-1]
             if not until(lambda epoch=ack["epoch"]: watch.results()[-1]["epoch"] > epoch, 45):
                 return f"the subscriber gets no result, and has rejected {watch.of('rejected')[:1]}"

@@ -9,7 +9,7 @@ import json
 import signal
 import time
 
-from audit.scenes.rig import OVERSTAYED, Rig, main, need, say, until
+from audit.scenes.rig import ANY_LOSS, OVERSTAYED, Rig, main, need, say, until
 
 PAGE_EPOCHS = 32
 
@@ -31,10 +31,10 @@ def scene():
             time.sleep(0.15)
         rig.restore(rig.dir / "backup", erased=rig.witnesses)
         stopped.start()
-        capped = rig.run("recover", "--operator", rig.operator, "--salvage-gib", 0, timeout=25)
+        capped = rig.run("recover", "--operator", rig.operator, ANY_LOSS, "--salvage-gib", 0, timeout=25)
         if capped.returncode != OVERSTAYED or "--salvage-gib" not in capped.stderr:
             return f"the recovery does not wait at the limit: {capped.stdout} {capped.stderr}"
-        say((done := rig.recover()).stdout)
+        say((done := rig.recover(ANY_LOSS)).stdout)
         if "earlier times may be refused" not in done.stderr:
             return f"the gap's cost is not reported: {done.stderr}"
         printed = rig.must("salvage", "--operator", rig.operator, *sorted(rig.home.glob("salvage/*.trades")))

@@ -6,7 +6,7 @@ Each is told once, gets the result that was due, and is not told again after a f
 import json
 import re
 
-from audit.scenes.rig import PROGRAM, Rig, main, need, until
+from audit.scenes.rig import ANY_LOSS, PROGRAM, Rig, main, need, until
 
 TRADES = "SELECT * FROM trades WINDOW 60s"
 EXEC = ("--json", "--exec", "cat")
@@ -62,7 +62,7 @@ def scene():
         run_each(rig)
 
         rig.restore(rig.dir / "backup", erased=rig.followers)
-        rig.must("recover", "--operator", rig.operator, timeout=90)
+        rig.must("recover", "--operator", rig.operator, ANY_LOSS, timeout=90)
         run_each(rig)
         run_each(rig)
         catch_up_and_stop(rig, "live", live)

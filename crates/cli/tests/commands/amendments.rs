@@ -152,7 +152,7 @@ fn a_backup_alone_restores_an_acknowledged_amendment() {
     network.kill_together(&[Node::Relay(0)]).unwrap();
     network.wipe(Node::Relay(0)).unwrap();
     network.restore_all_without_the_witness("backup");
-    network.recover(&[&network.relay(0)]);
+    network.recover_at_a_loss();
     network.restart(Node::Relay(0)).unwrap();
 
     network.operate(&["publishers", "add", "control", "--may-amend", "--out", "again.toml"]).succeeds();

@@ -259,7 +259,7 @@ fn a_relay_that_was_given_up_and_returns_sets_its_history_aside_and_halts_nothin
     network.erase(WITNESS);
     start_exchange(&network);
     network.restart(Node::Relay(1)).unwrap();
-    network.recover(&[&network.relay(0)]);
+    network.recover_with(&["--accept-loss=0-", "--without", &network.relay(0)]);
     let publish =
         |stream| network.run(&["publish", "--to", "publisher.toml", "--stream", stream, "trades.csv"]);
     publish("before").succeeds();
@@ -282,7 +282,7 @@ fn a_backup_alone_has_every_trade_acknowledged_before_it_and_a_retry_makes_no_se
     lose_every_disk_and_restore(&network);
     [Node::Relay(0), WITNESS].into_iter().for_each(|node| network.erase(node));
     start_exchange(&network);
-    network.recover(&[]);
+    network.recover_at_a_loss();
 
     let retry = ledger.publish(&["--resume", "--stream", "day", "trades.csv"]).succeeds();
     assert!(retry.stderr().contains("resuming at row 3001"), "{}", retry.stderr());

@@ -85,7 +85,7 @@ fn restore_from_the_relay_listed_as(network: &Network, address: &str) {
     ledger.publish(&["--rate", "2000", "trades.csv"]).succeeds();
     ledger.wait_for_end(&mut network.watch(&[0], &[]));
     network.restore_all_without_the_witness("backup");
-    network.recover(&[]);
+    network.recover_at_a_loss();
     assert_eq!(trades_once_working(network), 6000);
     wait_until("every member has every file", || {
         network.report()["members"].as_array().unwrap().iter().all(|it| it["missing_files"] == 0)

@@ -80,7 +80,7 @@ fn a_folder_with_files_of_a_history_that_was_given_up_is_refused() {
     fs::copy(network.dir().join("early/log"), network.dir().join("backup/log")).unwrap();
 
     network.restore_all_without_the_witness("early");
-    network.recover(&[]);
+    network.recover_at_a_loss();
     network.wait_ready().unwrap();
     publish_and_file(&network, "other");
     network.pass_pages(4);
@@ -102,7 +102,7 @@ fn a_restore_from_such_a_folder_replaces_those_files_before_it_signs() {
     network.kill(Node::Relay(0)).and_then(|()| network.wipe(Node::Relay(0))).unwrap();
     network.restore_all_without_the_witness("early");
     network.restart(Node::Relay(0)).unwrap();
-    network.recover(&[]);
+    network.recover_at_a_loss();
     network.wait_ready().unwrap();
     publish_and_file(&network, "other");
     let relay = || network.report()["nodes"][3].clone();

@@ -94,8 +94,17 @@ impl Network {
 
     /// Ends a restore without these relays, and gives the first publisher a new `publisher.toml`.
     pub fn recover(&self, without: &[&str]) {
-        let args =
-            Vec::from_iter(["recover"].into_iter().chain(without.iter().flat_map(|it| ["--without", it])));
+        self.recover_with(&Vec::from_iter(without.iter().flat_map(|it| ["--without", it])));
+    }
+
+    /// The same after the witness has lost its disk, which the operator must own up to.
+    pub fn recover_at_a_loss(&self) {
+        assert!(self.operate(&["recover"]).ends_with(1).stderr().contains("--accept-loss"));
+        self.recover_with(&["--accept-loss=0-"]);
+    }
+
+    pub fn recover_with(&self, flags: &[&str]) {
+        let args = [&["recover"], flags].concat();
         assert!(self.operate(&args).succeeds().stdout().contains("\n    first\n"));
         let feed: tickproof_core::FeedFile =
             fs::read_to_string(self.dir().join("feed.toml")).unwrap().parse().unwrap();
