@@ -4,7 +4,7 @@ In the control the image is from after that command.
 """
 
 from audit.scenes.images import roll_back, take_image, waits_for
-from audit.scenes.rig import CONTROL, OVERSTAYED, Rig, main, need
+from audit.scenes.rig import ANY_LOSS, CONTROL, OVERSTAYED, Rig, main, need
 
 
 def scene():
@@ -21,10 +21,11 @@ def scene():
         roll_back(rig, member, [relay, witness])
         if not waits_for(member, (archive if CONTROL else witness).address):
             return "the member signs without the archive"
-        if rig.run("recover", "--operator", rig.operator, timeout=8).returncode != OVERSTAYED:
+        if rig.run("recover", "--operator", rig.operator, ANY_LOSS, timeout=8).returncode != OVERSTAYED:
             return "the recovery did not wait for the archive"
         archive.start()
-        rig.recover()
+        # The only witness that the image knows has lost its disk.
+        rig.recover(ANY_LOSS)
         (later,) = rig.publish(["later"])
         refs = [trade["ref"] for trade in need(rig.trades(ack["epoch"], later["epoch"]), "the trades")]
         if refs != ["acknowledged", "later"]:

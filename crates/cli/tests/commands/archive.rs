@@ -5,13 +5,12 @@ use std::fs;
 use rustix::process::Signal;
 use tickproof_lab::cluster::{Node, Ports, Spec};
 
-use crate::support::{Ledger, Network, Run, nginx, tickproof, wait_until};
+use crate::support::{Ledger, Network, Run, WITNESS, nginx, tickproof, wait_until};
 
-/// A network whose one relay keeps about two pages, and an address for its archive, which `init` knows if it `has_one`.
-fn forgetful(ports: &mut Ports, has_one: bool) -> (Network, String) {
+/// Its one listed relay keeps about two pages.
+fn forgetful(spec: &mut Spec) {
     let relay_args = ["--keep-trades=1s", "--keep-summaries=1s"].map(String::from).into();
-    let change = |spec: &mut Spec| (spec.relays, spec.epoch_ms, spec.relay_args) = (1, 20, relay_args);
-    if has_one { Network::beside_its_archive(change) } else { (Network::with(change), ports.take().unwrap()) }
+    (spec.relays, spec.epoch_ms, spec.relay_args) = (1, 20, relay_args);
 }
 
 fn relay(network: &Network, address: &str, flags: &[&str]) -> Run {
@@ -22,6 +21,19 @@ fn archive(network: &Network, address: &str) -> Run {
     let archive = relay(network, address, &["--credentials", "archive.toml"]);
     wait_until("the archive has all history", || !warnings(network).contains("archive"));
     archive
+}
+
+/// The same for one that `archive set` has just named.
+fn new_archive(network: &Network, address: &str) -> Run {
+    let archive = relay(network, address, &["--credentials", "archive.toml"]);
+    network.operate(&["witnesses", "add", address]).succeeds();
+    wait_until("the archive has all history", || !warnings(network).contains("archive"));
+    archive
+}
+
+fn missing_at_archive(network: &Network) -> u64 {
+    let nodes = network.report()["nodes"].as_array().unwrap().clone();
+    nodes.iter().find(|row| row["role"] == "archive").unwrap()["missing_files"].as_u64().unwrap()
 }
 
 fn warnings(network: &Network) -> String {
@@ -51,8 +63,7 @@ fn count(network: &Network, query: &str) -> usize {
 #[test]
 #[ignore = "long"]
 fn a_restore_from_a_backup_that_is_older_than_every_other_relays_history_leaves_no_gap() {
-    let mut ports = Ports::new(None);
-    let (network, address) = forgetful(&mut ports, true);
+    let (network, address) = Network::beside_its_archive(forgetful);
     let archive = archive(&network, &address);
     network.operate(&["backup", "--to", "backup"]).succeeds();
     network.pass_pages(2);
@@ -72,27 +83,26 @@ fn a_restore_from_a_backup_that_is_older_than_every_other_relays_history_leaves_
 
 #[test]
 #[ignore = "long"]
-fn a_feed_of_an_earlier_release_adds_an_archive_which_fills_in_whatever_it_has_missed() {
+fn a_feed_adds_an_archive_which_fills_in_whatever_it_has_missed() {
     let mut ports = Ports::new(None);
-    let (network, address) = forgetful(&mut ports, false);
-    let path = network.dir().join("operator.toml");
-    assert!(!warnings(&network).contains("archive"));
-    fs::write(&path, fs::read_to_string(&path).unwrap().replace("archive_declined = true", "")).unwrap();
-    assert!(warnings(&network).contains("the feed has no archive"));
+    let (network, address) = (
+        Network::with(|spec| {
+            forgetful(spec);
+            spec.witnesses = 2
+        }),
+        ports.take().unwrap(),
+    );
     let before_it = publish_and_outlive(&network, "first");
 
     network.operate(&["archive", "set", &address, "--out", "archive.toml"]).succeeds();
     assert!(warnings(&network).contains(&format!("archive {address}: no answer")));
-    archive(&network, &address).killed();
+    new_archive(&network, &address).killed();
     let while_down = publish_and_outlive(&network, "second");
     // Its next start does not accept the key that signed what it has missed.
     network.operate(&["keys", "rotate"]).succeeds();
     let _archive = archive(&network, &address);
     assert_eq!([&before_it, &while_down].map(|query| count(&network, query)), [100, 200]);
-    assert_eq!(network.report()["nodes"][4]["missing_files"], 0);
-
-    network.operate(&["archive", "decline"]).succeeds();
-    assert!(!network.report().to_string().contains("archive"));
+    assert_eq!(missing_at_archive(&network), 0);
 }
 
 #[test]
@@ -102,12 +112,14 @@ fn history_that_the_members_had_deleted_is_no_warning_and_ends_a_query() {
     let network = Network::with(|spec| (spec.relays, spec.epoch_ms, spec.retention_s) = (1, 20, Some(1)));
     Ledger::new(network.dir(), 100).publish(&["trades.csv"]).succeeds();
     let (address, query) = (ports.take().unwrap(), network.trades_until_now());
+    let ask = |relay: &str| network.run(&["query", "--feed", "feed.toml", "--relay", relay, &query]);
+    wait_until("the witness has deleted them", || ask(&network.node(WITNESS).address).exit_code() == Some(1));
     network.pass_pages(6);
     network.kill(Node::Relay(0)).and_then(|()| network.wipe(Node::Relay(0))).unwrap();
     network.restart(Node::Relay(0)).unwrap();
     network.operate(&["archive", "set", &address, "--out", "archive.toml"]).succeeds();
-    let _archive = archive(&network, &address);
-    assert_ne!(network.report()["nodes"][4]["missing_files"], 0);
+    let _archive = new_archive(&network, &address);
+    assert_ne!(missing_at_archive(&network), 0);
     assert!(network.report()["archive_lacks"].is_number());
     assert!(network.run(&["query", "--feed", "feed.toml", &query]).ends_with(1).stderr().contains("gone"));
 }
@@ -115,10 +127,8 @@ fn history_that_the_members_had_deleted_is_no_warning_and_ends_a_query() {
 #[test]
 #[ignore = "long"]
 fn a_gap_in_the_archive_does_not_hide_the_history_before_it() {
-    let mut ports = Ports::new(None);
-    let network = Network::with(|spec| (spec.relays, spec.epoch_ms, spec.retention_s) = (1, 20, Some(1)));
-    let address = ports.take().unwrap();
-    network.operate(&["archive", "set", &address, "--out", "archive.toml"]).succeeds();
+    let (network, address) =
+        Network::beside_its_archive(|spec| (spec.relays, spec.epoch_ms, spec.retention_s) = (0, 20, Some(1)));
     let first = archive(&network, &address);
     Ledger::new(network.dir(), 100).publish(&["trades.csv"]).succeeds();
     let query = network.trades_until_now();
@@ -131,14 +141,16 @@ fn a_gap_in_the_archive_does_not_hide_the_history_before_it() {
         .succeeds();
     first.signal(Signal::TERM);
     first.succeeds();
-    // The members would otherwise keep what it lacks.
-    network.operate(&["archive", "decline"]).succeeds();
+    // A local cluster releases its history without waiting for the archive.
     network.run(&["publish", "--to", "publisher.toml", "--stream", "lost", "trades.csv"]).succeeds();
-    network.pass_pages(6);
-    fs::remove_file(network.dir().join("archive.toml")).unwrap();
-    network.operate(&["archive", "set", &address, "--out", "archive.toml"]).succeeds();
+    let lost = network.trades_until_now();
+    for witness in [1, 2].map(|number| network.node(Node::Witness(number)).address) {
+        let ask = || network.run(&["query", "--feed", "feed.toml", "--relay", &witness, &lost]);
+        wait_until("the witness has deleted them", || ask().exit_code() == Some(1));
+    }
+    network.pass_pages(8);
     let _second = archive(&network, &address);
-    assert_ne!(network.report()["nodes"][4]["missing_files"], 0);
+    assert_ne!(missing_at_archive(&network), 0);
     assert_eq!(ask().replace(" fresh ", " past "), before.replace(" fresh ", " past "));
 }
 
@@ -146,32 +158,33 @@ fn a_gap_in_the_archive_does_not_hide_the_history_before_it() {
 #[ignore = "long"]
 fn members_keep_what_the_archive_lacks_while_it_moves() {
     let mut ports = Ports::new(None);
-    let network = Network::with(|spec| (spec.relays, spec.epoch_ms, spec.retention_s) = (1, 20, Some(1)));
-    let [former, address] = [(); 2].map(|()| ports.take().unwrap());
-    // What expires before there is an archive never reaches one.
-    network.pass_pages(4);
-    network.operate(&["archive", "set", &former, "--out", "archive.toml"]).succeeds();
-    let (first, lacked) =
-        (archive(&network, &former), || network.report()["nodes"][4]["missing_files"].as_u64().unwrap());
-    let expired = lacked();
-    first.killed();
+    let change =
+        |spec: &mut Spec| (spec.relays, spec.epoch_ms, spec.witnesses, spec.has_archive) = (0, 20, 3, true);
+    // This retention is only the members', so nothing releases history.
+    let network = Network::with_topology(change, |topology| topology.retention_s = Some(1));
+    let (former, address) = (network.node(WITNESS).address, ports.take().unwrap());
+    network.kill(WITNESS).unwrap();
     Ledger::new(network.dir(), 100).publish(&["trades.csv"]).succeeds();
     let query = network.trades_until_now();
     network.pass_pages(4);
+    network.operate(&["backup", "--to", "backup"]).succeeds();
     fs::remove_file(network.dir().join("archive.toml")).unwrap();
     network.operate(&["archive", "set", &address, "--out", "archive.toml"]).succeeds();
     network.pass_pages(4);
-    let _moved = archive(&network, &address);
-    assert_eq!(lacked(), expired);
-    network.kill(Node::Relay(0)).unwrap();
-    network.run(&["query", "--feed", "feed.toml", "--relay", &address, &query]).succeeds();
+    [1, 2].into_iter().for_each(|number| network.pause(Node::Witness(number)).unwrap());
+    let _moved = relay(&network, &address, &["--credentials", "archive.toml"]);
+    let ask = || network.run(&["query", "--feed", "feed.toml", "--unconfirmed", "--relay", &address, &query]);
+    wait_until("it has the trades from the members", || ask().exit_code() == Some(0));
+    [1, 2].into_iter().for_each(|number| network.resume(Node::Witness(number)).unwrap());
+    network.operate(&["witnesses", "add", &address, "--replace", &former]).succeeds();
+    wait_until("all is well", || warnings(&network) == "[]");
+    assert_eq!(missing_at_archive(&network), 0);
 }
 
 #[test]
 #[ignore = "long"]
 fn no_slip_on_the_command_line_makes_the_archive_delete_history() {
-    let mut ports = Ports::new(None);
-    let (network, address) = forgetful(&mut ports, true);
+    let (network, address) = Network::beside_its_archive(forgetful);
     let ordinary = relay(&network, &address, &[]);
     wait_until("status says so", || warnings(&network).contains("it runs as an ordinary relay"));
     drop(ordinary);
@@ -184,33 +197,35 @@ fn no_slip_on_the_command_line_makes_the_archive_delete_history() {
 }
 
 #[test]
-fn off_loopback_a_topology_names_an_archive_or_declines_one() {
+fn off_loopback_a_topology_names_three_witnesses_with_an_archive() {
     let dir = tempfile::tempdir().unwrap();
-    let init = |name: &str, line: &str| {
+    let init = |lines: &str| {
         let nodes = "[[exchange]]\naddress = \"a.invalid:1\"\nfeed = \"a.invalid:2\"\n";
-        fs::write(dir.path().join("topology.toml"), format!("{line}\n{nodes}")).unwrap();
-        tickproof(dir.path(), &["init", "--topology", "topology.toml", "--dir", name])
+        fs::write(dir.path().join("topology.toml"), format!("{lines}\n{nodes}")).unwrap();
+        tickproof(dir.path(), &["init", "--topology", "topology.toml", "--dir", "net"])
     };
-    init("bad", "").refuses("names no archive");
-    init("bad", "archive = \"no\"").refuses("not an address");
-    init("bad", "archive = \"tls://a.invalid:2\"").refuses("twice");
-    init("without", "archive = \"none\"").succeeds();
-    let archive = "archive = \"b.invalid:3\"";
-    init("bad", archive).refuses("no relay of yours besides the archive");
-    init("alone", &format!("{archive}\nwitnesses = []")).succeeds();
-    let said = init("with", &format!("{archive}\nwitnesses = [\"c.invalid:3\"]")).succeeds().stdout();
-    assert!(said.contains("archive.toml") && said.contains("witness-0.toml"));
-    assert_eq!(
-        ["without", "with"].map(|name| dir.path().join(name).join("archive.toml").exists()),
-        [false, true]
-    );
+    let beside_two =
+        |archive: &str| init(&format!("archive = '{archive}'\nwitnesses = ['c.invalid:3', 'd.invalid:3']"));
+    init("").refuses("archive");
+    init("archive = 'b.invalid:3'").refuses("needs 3");
+    beside_two("none").refuses("archive");
+    beside_two("no").refuses("not an address");
+    beside_two("tls://a.invalid:2").refuses("twice");
+    let said = beside_two("b.invalid:3").succeeds().stdout();
+    assert!(["archive.toml", "witness-0.toml", "witness-1.toml"].iter().all(|file| said.contains(file)));
 }
 
 #[test]
 #[ignore = "long"]
 fn status_knows_an_ordinary_relay_from_the_archive_behind_a_web_server() {
     let mut ports = Ports::new(None);
-    let (network, address) = forgetful(&mut ports, false);
+    let (network, address) = (
+        Network::with(|spec| {
+            forgetful(spec);
+            spec.witnesses = 2
+        }),
+        ports.take().unwrap(),
+    );
     let Some((_nginx, front)) = nginx(&network, "relay.md", &[&address]) else { return };
     network.operate(&["archive", "set", &front, "--out", "archive.toml"]).succeeds();
     let (ordinary, status) = (relay(&network, &address, &[]), || network.operate(&["status"]));
@@ -220,5 +235,6 @@ fn status_knows_an_ordinary_relay_from_the_archive_behind_a_web_server() {
     });
     drop(ordinary);
     let _archive = relay(&network, &address, &["--credentials", "archive.toml"]);
+    network.operate(&["witnesses", "add", &front]).succeeds();
     wait_until("status passes", || status().exit_code() == Some(0));
 }
