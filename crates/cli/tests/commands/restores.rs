@@ -112,8 +112,9 @@ fn a_rotation_retires_old_keys_even_if_nobody_reads_its_output() {
 
 #[test]
 #[ignore = "long"]
-fn a_witness_that_was_added_after_the_backup_is_awaited_although_the_other_has_lost_its_disk() {
-    let (network, mut ports) = (Network::brisk(1), Ports::new(None));
+fn a_witness_that_was_added_after_the_backup_is_awaited_although_the_others_lack_its_trades() {
+    let (network, mut ports) =
+        (Network::with(|spec| (spec.relays, spec.witnesses, spec.epoch_ms) = (1, 2, 20)), Ports::new(None));
     let address = ports.take().unwrap();
     network.operate(&["backup", "--to", "backup"]).succeeds();
     network.operate(&["relays", "issue", "--own", "--out", "added.toml", &address]).succeeds();
@@ -126,11 +127,13 @@ fn a_witness_that_was_added_after_the_backup_is_awaited_although_the_other_has_l
         &address,
     ]);
     network.operate(&["witnesses", "add", &address]).succeeds();
+    network.kill(Node::Witness(1)).unwrap();
     Ledger::new(network.dir(), 100).publish(&["trades.csv"]).succeeds();
 
     network.kill_together(&[&MEMBERS[..], &[Node::Relay(0)]].concat()).unwrap();
     added.signal(Signal::STOP);
     [Node::Relay(0), WITNESS].into_iter().for_each(|node| network.erase(node));
+    network.restart(Node::Witness(1)).unwrap();
     for (member, node) in MEMBERS.into_iter().enumerate() {
         network.restore(member, "backup").succeeds();
         network.restart(node).unwrap();
