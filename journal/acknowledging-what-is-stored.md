@@ -1,5 +1,7 @@
 # Acknowledge only what a witness has stored
 
+Superseded by [only-witnesses-count](only-witnesses-count.md).
+
 Members that are all rolled back agree with each other. An acknowledged trade is therefore safe only if the relays that an acknowledgement waits for overlap those that a cold start hears.
 
 ## The rule

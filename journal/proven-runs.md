@@ -1,5 +1,7 @@
 # A start is from cold unless a majority of runs is proven
 
+Superseded by [restarting-without-a-person](restarting-without-a-person.md).
+
 ## The problem
 
 One member that had kept running spared the others their witnesses. The argument was that a running process cannot have been rolled back. That is true, but the process may have been cut off.

@@ -1,5 +1,7 @@
 # With one member down, a clean stop during an election halted the feed
 
+The code that this describes went with [restarting-without-a-person](../restarting-without-a-person.md).
+
 **Found by** a test that failed in a few loaded runs of a hundred.
 
 **Cause.** There were three ways to leave no usable position.

@@ -1,5 +1,7 @@
 # A cold start began its stint after epochs that only one member had closed
 
+The code that this describes went with [restarting-without-a-person](../restarting-without-a-person.md).
+
 **Found by** a model that read the code, and then reproduced. A leader was cut off and closed 38 epochs alone. All members restarted, it won the election, and the stint began after those epochs.
 If the disks are images, the other two may have signed the same epochs with other trades, under the same stint.
 

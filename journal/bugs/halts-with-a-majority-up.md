@@ -1,5 +1,7 @@
 # Halts with a majority up, which stay
 
+The first three ended with [restarting-without-a-person](../restarting-without-a-person.md).
+
 Found by independent model testers. Each has a scene in `known-issues/`, waits without signing, and says why. These were argued, and no fix was built.
 
 | Scene | Why it waits |

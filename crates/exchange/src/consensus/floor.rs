@@ -32,7 +32,7 @@ const RETRY: Duration = Duration::from_millis(50);
 /// A member that the operator has given up still has this long to answer.
 const GRACE: Duration = Duration::from_secs(3);
 
-/// How long the usual ways to a floor have, before a start is from cold. The others may be electing a leader.
+/// How long the usual ways to a floor have before each try to start from cold. The others may be electing a leader.
 const WARM_TIME: Duration = Duration::from_millis(500);
 
 /// A node that has lost its log gives members that it does not know of this long to introduce themselves.
@@ -299,7 +299,8 @@ impl<'a> Survey<'a> {
 
     /// Finds a floor, however long that takes. Raft must not be running on this node.
     pub(super) async fn find_floor(&mut self, doubt: &Doubt) -> Floor {
-        let (started, mut spared_since) = (self.started, None);
+        let (started, mut spared_since, mut tried_at, mut obstacle) =
+            (self.started, None, self.started, None);
         (self.successors, self.is_exact, self.is_cold, self.is_forced) = (None, false, false, false);
         self.consensus.has_sound_floor.store(false, Ordering::SeqCst);
         self.next_round().await.ok();
@@ -318,14 +319,15 @@ impl<'a> Survey<'a> {
                 Ok(floor) => return floor,
                 Err(reason) => reason,
             };
-            if is_incomplete && started.elapsed() > WARM_TIME {
-                match self.start_from_cold(doubt).await {
+            if is_incomplete && tried_at.elapsed() > WARM_TIME {
+                obstacle = match self.start_from_cold(doubt).await {
                     Some(Ok(floor)) => return floor,
-                    Some(Err(obstacle)) => {
-                        reason = format!("{reason}. It cannot start on the witnesses' word: {obstacle}")
-                    }
-                    None => {}
-                }
+                    tried => tried.and_then(Result::err),
+                };
+                tried_at = Instant::now();
+            }
+            if let Some(obstacle) = obstacle.as_ref().filter(|_| is_incomplete) {
+                reason = format!("{reason}. It cannot start on the witnesses' word: {obstacle}");
             }
             if booting.is_terminated() {
                 booting.set(self.commit_boot().fuse());
