@@ -26,7 +26,7 @@ For the same reason it steps back from a witness that dies in the middle of a re
 
 ## What it costs
 
-A witness that was away catches up by replaying, which is slower than fetching files.
+A witness that was away catches up by replaying, which is slower than fetching files. By how much was not measured.
 
 After a restore, the log has the number from the backup before the last. Witnesses then fetch the difference again before they confirm, unless a backup is made first. Carrying the newer number in the backup's folder was not built: members could then disagree, and the leader would refuse every witness that obeyed another.
 

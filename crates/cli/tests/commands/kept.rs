@@ -44,8 +44,8 @@ fn ask(network: &Network, node: Node, query: &str) -> Option<usize> {
 fn a_local_cluster_lets_history_expire_by_its_retention_with_no_backup() {
     let network = Network::with(|spec| (spec.relays, spec.epoch_ms, spec.retention_s) = (1, 20, Some(2)));
     let query = publish(&network, "only");
+    wait_until("history is released", || network.report()["kept_until_epoch"].as_u64() > Some(0));
     wait_until("the witness has deleted them", || ask(&network, Node::Witness(0), &query).is_none());
-    assert!(network.report()["kept_until_epoch"].as_u64() > Some(0));
 }
 
 #[test]

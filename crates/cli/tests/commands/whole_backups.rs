@@ -11,6 +11,11 @@ use tickproof_lab::cluster::Node;
 
 use crate::support::{Ledger, MEMBERS, Network, Run, WITNESS, command, skip, wait_until};
 
+/// With no listed relay, and history that expires whether a backup holds it or not.
+fn keeping_for(seconds: u64) -> Network {
+    Network::with(|spec| (spec.relays, spec.epoch_ms, spec.retention_s) = (0, 20, Some(seconds)))
+}
+
 fn backup(network: &Network, to: &str) -> Run {
     network.operate(&["backup", "--to", to])
 }
@@ -204,8 +209,7 @@ fn a_restore_from_part_of_a_backup_says_so() {
 #[test]
 #[ignore = "long"]
 fn history_that_is_gone_everywhere_fails_no_backup_and_no_restore() {
-    let network =
-        Network::with_topology(|spec| (spec.relays, spec.epoch_ms) = (0, 20), |it| it.retention_s = Some(1));
+    let network = keeping_for(1);
     network.pass_pages(8);
     wait_until("the backup has a file", || {
         fs::remove_dir_all(network.dir().join("expired")).ok();
@@ -246,8 +250,7 @@ fn history_that_is_gone_everywhere_fails_no_backup_and_no_restore() {
 #[test]
 #[ignore = "long"]
 fn damage_to_a_file_that_only_the_backup_holds_is_reported() {
-    let network =
-        Network::with_topology(|spec| (spec.relays, spec.epoch_ms) = (0, 20), |it| it.retention_s = Some(10));
+    let network = keeping_for(10);
     let trades = publish_and_file(&network, "backup");
     // The members let that file expire, and none that the folder lacks.
     for _ in 0..5 {
@@ -270,8 +273,7 @@ fn damage_to_a_file_that_only_the_backup_holds_is_reported() {
 #[test]
 #[ignore = "long"]
 fn so_is_its_loss_with_a_whole_pack() {
-    let network =
-        Network::with_topology(|spec| (spec.relays, spec.epoch_ms) = (0, 20), |it| it.retention_s = Some(3));
+    let network = keeping_for(3);
     publish_and_file(&network, "backup");
     for entry in fs::read_dir(network.dir().join("backup/forest")).unwrap().flatten() {
         if entry.file_name().to_str().unwrap().contains("trades") {
@@ -285,8 +287,7 @@ fn so_is_its_loss_with_a_whole_pack() {
 #[test]
 #[ignore = "long"]
 fn so_are_trades_that_expired_between_two_runs() {
-    let network =
-        Network::with_topology(|spec| (spec.relays, spec.epoch_ms) = (0, 20), |it| it.retention_s = Some(1));
+    let network = keeping_for(1);
     network.pass_pages(2);
     backup(&network, "backup").succeeds();
     publish(&network);
@@ -351,8 +352,7 @@ fn a_restore_says_when_the_list_of_relays_is_damaged_or_absent() {
 #[test]
 #[ignore = "long"]
 fn a_backup_and_a_restore_that_are_not_whole_fail_although_nobody_reads_their_output() {
-    let network =
-        Network::with_topology(|spec| (spec.relays, spec.epoch_ms) = (0, 20), |it| it.retention_s = Some(1));
+    let network = keeping_for(1);
     let unread = |args: &str| {
         let (_, closed) = io::pipe().unwrap();
         let output =

@@ -92,7 +92,9 @@ async fn settle(
                          applied across that gap"
                     )));
                 }
-                keep_told(outgoing, &reason, sleep(MENDING_TIME)).await?;
+                // Each of these waits is too short for `keep_told` to speak, and the publisher leaves a silent node.
+                outgoing.send(&Reply::Waiting { reason, members: Vec::new() }).await?;
+                sleep(MENDING_TIME).await;
                 continue;
             }
         };

@@ -7,6 +7,7 @@ use std::{fs, thread};
 use tickproof_core::Epoch;
 use tickproof_exchange::{FileSet, NodeId};
 use tickproof_forest::{FileId, Forest, Kind, PAGE_EPOCHS, Retention};
+use tickproof_publisher::Start;
 
 use crate::cluster::{Cluster, QUIET, eventually, fresh_addresses};
 
@@ -38,7 +39,7 @@ fn restart_refusing(cluster: &mut Cluster, id: NodeId) {
 
 fn release(cluster: &Cluster, id: NodeId) {
     *cluster.machines[&id].muzzle.lock() = None;
-    cluster.wait_until_all_serve();
+    eventually("it serves", || cluster.status(id).serving.then_some(()));
 }
 
 fn start_successor(cluster: &mut Cluster) {
@@ -199,7 +200,7 @@ fn an_outage_that_outlasts_the_retention_expires_nothing_even_after_a_restore() 
     cluster.runtime.block_on(tickproof_exchange::restore(&cluster.node_file(0), &backup)).unwrap();
     cluster.restart(0);
     cluster.recover(&[]);
-    cluster.stream("restored").publish(1);
+    cluster.open(&cluster.publisher_file(), "restored", Start::NewTrades).publish(1);
     assert!(holds(&cluster, page), "the restore has forgotten the outage");
 }
 

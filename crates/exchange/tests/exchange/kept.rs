@@ -43,6 +43,15 @@ fn start(members: u64, retention_s: Option<u64>, relays: Vec<String>) -> Cluster
     cluster
 }
 
+/// Leaves a witness its register, since signing stops if most of those are lost or down.
+fn erase_history(cluster: &Cluster, witness: usize) {
+    let witness = &cluster.witnesses[witness];
+    let path = witness.dir().join("register");
+    let register = std::fs::read(&path).unwrap();
+    witness.wipe();
+    std::fs::create_dir(witness.dir()).and_then(|()| std::fs::write(path, register)).unwrap();
+}
+
 fn back_up(cluster: &Cluster, name: &str) -> (Copied, PathBuf) {
     let dir = cluster.dir.path().join(name);
     (cluster.runtime.block_on(cluster.operator().backup(&dir)).unwrap(), dir)
@@ -123,7 +132,7 @@ fn new_disks_fetch_all_that_no_backup_holds_and_a_restore_without_the_archive_lo
     }
     for index in [1, 2] {
         cluster.witnesses[index].stop();
-        cluster.witnesses[index].wipe();
+        erase_history(&cluster, index);
         cluster.witnesses[index].start();
         // With the archive down, this needs its word.
         cluster.stream("b").publish(1);
@@ -147,7 +156,7 @@ fn a_witness_that_cannot_fetch_a_page_counts_for_nothing_until_that_is_released(
     let mut cluster = Cluster::start(1);
     let page = trade_for(&cluster, 5);
     cluster.witnesses[0].stop();
-    cluster.witnesses[0].wipe();
+    erase_history(&cluster, 0);
     cluster.damage(&[0], trades(page + 1));
     cluster.witnesses[0].start();
     cluster.witnesses[0].wait_until_ready();

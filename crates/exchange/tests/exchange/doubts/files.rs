@@ -98,19 +98,20 @@ fn one_that_is_given_up_meanwhile_is_not_waited_for() {
 
 #[test]
 #[ignore = "long"]
-fn members_that_keep_less_wait_until_one_that_keeps_more_has_its_files() {
+fn members_that_keep_less_also_wait_for_a_file_that_no_backup_holds() {
     let mut scene = Scene::start(&[]);
     scene.cluster.wait_for_compaction();
     let trades =
         FileId { kind: Kind::Trades, page: scene.cluster.stream("after").publish(5).epoch / PAGE_EPOCHS };
-    // Pages without trades would pass for an outage, and then every member would want that file.
+    // Pages without trades would pass for an outage, which their retention does not count.
     let later =
         scene.cluster.stream("later").during(|| (0..3).for_each(|_| scene.cluster.wait_for_compaction()));
     restore_with_two_keeping_less(&mut scene, trades);
     let Scene { mut cluster, relay, .. } = scene;
     let signed = cluster.judge.lock().heads.len();
     let assert_waits = |cluster: &Cluster| {
-        let waits = |id| cluster.status(id).waiting.is_some_and(|why| why.contains("may keep more history"));
+        let waits =
+            |id| cluster.status(id).waiting.is_some_and(|why| why.contains("neither handed over nor denied"));
         eventually("they wait", || {
             assert_eq!(cluster.judge.lock().heads.len(), signed, "relays may now delete the trades");
             (waits(0) && waits(1)).then_some(())

@@ -106,30 +106,33 @@ fn the_trades_of_that_page_are_salvaged() {
 
 #[test]
 #[ignore = "long"]
-fn files_that_it_has_handed_over_stay_although_that_leaves_a_gap() {
+fn files_that_it_has_handed_over_stay_if_no_witness_shows_that_they_were_not_acknowledged() {
     let (mut scene, _behind) = with_a_relay_behind(false);
+    scene.cluster.erase_witnesses();
     let earlier = give_up_after_the_last_file(&mut scene);
-    assert_eq!(scene.cluster.recovered().unwrap().trades, 15);
-    let has_them = |id| scene.cluster.history(id).contains_key(&earlier);
-    assert!(ALL.into_iter().any(has_them), "the gap has cut off what the other relay holds");
+    let recovered = scene.cluster.recovered().unwrap();
+    assert_eq!(recovered.trades, 15);
+    assert!(recovered.salvaged.iter().any(|file| file.page == earlier.page), "the other relay's are dropped");
+}
+
+#[test]
+#[ignore = "long"]
+fn otherwise_they_cut_off_nothing() {
+    for has_as_many in [false, true] {
+        let (mut scene, _behind) = with_a_relay_behind(has_as_many);
+        let earlier = give_up_after_the_last_file(&mut scene);
+        scene.cluster.judge.lock().may_branch = true;
+        let recovered = scene.cluster.recovered().unwrap();
+        assert_eq!((recovered.trades, recovered.gap.len()), (10, 0));
+        assert!(ALL.into_iter().any(|id| scene.cluster.history(id).contains_key(&earlier)));
+    }
 }
 
 #[test]
 #[ignore = "long"]
 fn the_trades_from_before_that_gap_are_salvaged_although_the_members_restart() {
-    salvage_after_a_restart(false);
-}
-
-/// The log takes those back by a step of their own.
-#[test]
-#[ignore = "long"]
-fn so_are_those_of_a_witness() {
-    salvage_after_a_restart(true);
-}
-
-/// By then only the members hold them.
-fn salvage_after_a_restart(has_as_many: bool) {
-    let (mut scene, behind) = with_a_relay_behind(has_as_many);
+    let (mut scene, _behind) = with_a_relay_behind(false);
+    scene.cluster.erase_witnesses();
     let (file, folder) = (scene.cluster.feed_file(), scene.cluster.dir.path().join("salvage"));
     // A file in the folder's place keeps `recover` from ending.
     std::fs::write(&folder, "").unwrap();
@@ -137,11 +140,10 @@ fn salvage_after_a_restart(has_as_many: bool) {
     let cluster = &mut scene.cluster;
     ALL.into_iter().for_each(|id| cluster.wait_for_reason(id, "holds all that the relays hand over"));
     cluster.recovery.lock().take();
-    drop(behind);
     cluster.kill(&ALL);
     start_all(cluster);
     std::fs::remove_file(&folder).unwrap();
-    cluster.recover(&[&scene.relay.listed, &file.relays[0]]);
+    cluster.recover(&[&scene.relay.listed]);
     let Recovered { gap, salvaged, .. } = cluster.recovered().unwrap();
     assert!(!gap.is_empty());
     let read = |it: &Salvaged| salvaged_trades(&file.feed, &std::fs::read(&it.path).unwrap()).unwrap().0;

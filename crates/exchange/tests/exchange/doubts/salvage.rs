@@ -1,9 +1,8 @@
-//! Signed files from within a gap. The members take those under the newest key or from an own relay, and the rest go to the
-//! operator.
+//! Signed files from within a gap. Only a signature vouches for them, so they go to the operator and to no member.
 
 use std::net::TcpListener;
 
-use tickproof_exchange::{DEFAULT_KEY_LIFE, FileSet, NodeId, Recovered};
+use tickproof_exchange::{DEFAULT_KEY_LIFE, NodeId, Recovered};
 use tickproof_feed::{Config, Follower, inspect};
 use tickproof_forest::{FileId, Forest, Kind, PAGE_EPOCHS, Retention};
 
@@ -15,14 +14,14 @@ use crate::scene::{ALL, Scene};
 
 #[test]
 #[ignore = "long"]
-fn the_members_take_what_a_relay_which_stopped_long_ago_holds_under_the_newest_key() {
-    salvage_from_within_a_gap(Trouble::SameKey);
+fn trades_that_only_a_relay_which_stopped_long_ago_holds_are_kept() {
+    salvage_from_within_a_gap(Trouble::None);
 }
 
 #[test]
 #[ignore = "long"]
-fn trades_that_only_a_relay_which_stopped_long_ago_holds_are_kept() {
-    salvage_from_within_a_gap(Trouble::None);
+fn so_are_those_under_the_newest_key() {
+    salvage_from_within_a_gap(Trouble::SameKey);
 }
 
 /// Whoever has stolen that key could have made them.
@@ -105,8 +104,7 @@ enum Trouble {
     LaterBust,
 }
 
-/// Five trades have only the signature of the backup's key for their proof. If that key was replaced, and their relay is
-/// another company's, they must reach `salvage/`, and no member.
+/// Five trades have only the signature of the backup's key for their proof. They must reach `salvage/`, and no member.
 fn salvage_from_within_a_gap(trouble: Trouble) {
     let stopped = fresh_addresses().address;
     let mut scene = Scene::listed(std::slice::from_ref(&stopped));
@@ -156,16 +154,9 @@ fn salvage_from_within_a_gap(trouble: Trouble) {
     let early = Follower::start(config, |_| {}).unwrap();
     early.listen(TcpListener::bind(&stopped).unwrap()).unwrap();
     scene.restore(&ALL);
-    let Recovered { salvaged, gap, .. } = scene.cluster.recovered().unwrap();
+    let Recovered { salvaged, .. } = scene.cluster.recovered().unwrap();
     let has_them =
         |id: &NodeId| scene.cluster.history(*id).contains_key(&FileId { kind: Kind::Trades, page });
-    if trouble == Trouble::SameKey {
-        let is_in_gap =
-            |page| !gap.within(&FileSet::from_iter([FileId { kind: Kind::Page, page }])).is_empty();
-        assert!(!is_in_gap(end - 1) && is_in_gap(end), "the gap must begin where that relay's files end");
-        assert!(salvaged.iter().any(|file| file.page == page), "the gap may keep queries from proving them");
-        return eventually("every member has them", || ALL.iter().all(has_them).then_some(()));
-    }
     let file = salvaged.iter().find(|file| file.page == page).expect("the trades are given up");
     let trades = tickproof_exchange::salvaged_trades(&feed, &std::fs::read(&file.path).unwrap())
         .unwrap()
