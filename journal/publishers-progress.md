@@ -56,3 +56,8 @@ It passes 1% only if a source was named anew hours after a lapse, and has then k
 A query with a step of an hour has no update to learn from. So an honest relay sends it the bare head, twice by datagram. A lying relay can withhold that until the next proof of time, since only a steady stream of signatures would show the omission, and that would cost every quiet subscriber bytes. It cannot change a result.
 
 The exchange believes its publishers. One that reports from its own clock while its source is stuck looks healthy.
+
+## A side effect
+
+A query's plan gained the edges of its interval. The liar of mode `any` draws its lies from a hash of the plan, so the simulated crowds met other lies, and `the_displaced_soon_get_past_slow_liars` then measured 559 ms against its limit of 550.
+With the new field left out of that hash it passed. That change was not kept, since the miss is real for those lies.
