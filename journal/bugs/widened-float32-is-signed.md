@@ -34,3 +34,5 @@ so that line of `test_a_narrow_float_with_two_readings_is_refused` now expects t
 
 Dropping that exception would close the second case, and would refuse ordinary numbers. Of a million random floats each, it would refuse 784 prices of four decimals from 20,000 to 60,000, 20,010 of two decimals from 1.05 to 2 million, and 24,882 whole quantities of nine digits.
 One such row refuses its whole `send`, so nearly every frame of a few thousand would fail. None of two decimals below a million was refused.
+
+**Fifth fix.** The exception is dropped at that cost, and nothing is remembered of other floats: see [refusing-unread-columns](../refusing-unread-columns.md). A column of such numbers needs `astype(str)`.

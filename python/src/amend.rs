@@ -12,7 +12,7 @@ use tokio::runtime::Builder;
 use tokio::time::timeout;
 
 use crate::errors::value_error;
-use crate::floats::Floats;
+use crate::floats::refuse_widened;
 use crate::publish::{PublishError, SIGNAL_CHECK};
 use crate::submission::{Fault, code, is_given, price_of, qty_of, symbol_of};
 
@@ -26,26 +26,12 @@ type Acked = (u64, u64, bool, bool);
 #[pyfunction]
 pub fn amend(py: Python<'_>, to: PathBuf, rows: &Bound<'_, PyAny>) -> PyResult<Vec<Acked>> {
     let (file, mut amendments) = (PublisherFile::load(&to)?, Vec::new());
-    let [mut prices, mut quantities] = [Floats::default(), Floats::default()];
-    let refusal =
-        |(number, cause)| PyValueError::new_err(format!("row {number}: {cause}; no row was applied"));
     for (number, row) in (1_u64..).zip(rows.try_iter()?.take(MAX_AMENDMENTS + 1)) {
-        let fields = row?.extract()?;
-        let amendment = read(&fields).map_err(|fault| match fault {
-            Fault::Bad(cause) => refusal((number, cause)),
+        amendments.push(read(&row?.extract()?).map_err(|fault| match fault {
+            Fault::Bad(cause) => PyValueError::new_err(format!("row {number}: {cause}; no row was applied")),
             Fault::Raised(error) => error,
-        })?;
-        // The exchange compares the old numbers with the trade, and signs the new ones unchecked.
-        if let (Some((price, qty)), [.., given_price, given_qty, _, _]) = (amendment.now, &fields) {
-            prices.add(number, &amendment.symbol, given_price, price.0.unsigned_abs());
-            quantities.add(number, &amendment.symbol, given_qty, qty.0);
-        }
-        amendments.push(amendment);
+        })?);
     }
-    prices
-        .check("price", &Floats::default())
-        .and(quantities.check("qty", &Floats::default()))
-        .map_err(refusal)?;
     let runtime = Builder::new_current_thread().enable_all().build()?;
     let mut amending = pin!(tickproof_publisher::amend(&file, &amendments));
     let outcome = loop {
@@ -75,6 +61,8 @@ fn read(
         is_given(value) && !code("", value).is_ok_and(|text| text.trim().is_empty())
     };
     let was = (price_of("was_price", was_price)?, qty_of("was_qty", was_qty)?);
+    // The exchange compares the old numbers with the trade, and signs the new ones unchecked.
+    refuse_widened("price", price).and(refuse_widened("qty", qty))?;
     let price = is_filled(price).then(|| price_of("price", price)).transpose()?;
     let qty = is_filled(qty).then(|| qty_of("qty", qty)).transpose()?;
     let id = if is_filled(id) { digits("id", id)? } else { String::new() };

@@ -30,7 +30,6 @@ mod _native {
         publish::{Outbox, PublishError},
         recording::{RecordingError, verify},
         session::{Session, query_over},
-        submission::is_status,
         witness::Witness,
     };
 }

@@ -13,13 +13,13 @@ use pyo3::prelude::*;
 use pyo3::types::PyTuple;
 use tickproof_client::First;
 use tickproof_publisher::{
-    Ack, Acks, KindCodes, LastPosition, Mismatch, Published, Publisher, PublisherFile, RowNotes, RowRules,
-    Start, TradeBatch, look_up,
+    Ack, Acks, KindCodes, LastPosition, Mismatch, Published, Publisher, PublisherFile, RowError, RowNotes,
+    RowRules, Start, Sums, TradeBatch, look_up,
 };
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Notify;
 
-use crate::submission::{self, Fault, Known};
+use crate::submission::{self, Fault};
 
 create_exception!(
     tickproof,
@@ -46,7 +46,6 @@ pub struct Outbox {
     runtime: Mutex<Option<Runtime>>,
     process: u32,
     rules: RowRules,
-    known: Mutex<Known>,
 }
 
 #[derive(Default)]
@@ -140,8 +139,7 @@ impl Outbox {
             };
             own.change(|state| state.failure = Some(format!("{error}{remedy}")));
         });
-        let (runtime, known) = (Mutex::new(Some(runtime)), Mutex::default());
-        let outbox = Self { shared, runtime, process: process::id(), rules, known };
+        let outbox = Self { shared, runtime: Mutex::new(Some(runtime)), process: process::id(), rules };
         outbox.wait(py, |state| state.published.is_some())?;
         outbox.shared.change(|state| {
             state.notes = RowNotes::open(&to, &stream, state.published.as_ref().expect("the stream is open"));
@@ -186,7 +184,7 @@ impl Outbox {
         let through_ns =
             through_ns.map_err(|error| PyValueError::new_err(format!("complete_through: {error}")))?;
         self.wait(py, |_| true)?;
-        let (mut checked, mut columns, mut fields) = (TradeBatch::default(), Default::default(), Vec::new());
+        let (mut checked, mut sums, mut fields) = (TradeBatch::default(), Sums::default(), Vec::new());
         let refusal = |(row, fault)| match fault {
             Fault::Bad(cause) => {
                 PyValueError::new_err(format!("row {row} of these: {cause}; none of them was sent"))
@@ -196,10 +194,12 @@ impl Outbox {
         for (number, row) in (1_u64..).zip(rows.try_iter()?) {
             fields.clear();
             fields.extend(row?.cast::<PyTuple>()?);
-            submission::push(&mut checked, &self.rules, &mut columns, &fields)
+            submission::push(&mut checked, &self.rules, &mut sums, &fields)
                 .map_err(|fault| refusal((number, fault)))?;
         }
-        self.known.lock().admit(columns).map_err(refusal)?;
+        if sums.are_in_first_row() {
+            return Err(refusal((1, RowError::Sum.into())));
+        }
         self.wait(py, |state| state.queue.len() < QUEUED_BATCHES)?;
         // Reading a frame of floats runs no handler.
         py.check_signals()?;

@@ -6,11 +6,11 @@ use std::str::FromStr;
 
 use pyo3::exceptions::PyArithmeticError;
 use pyo3::prelude::*;
-use pyo3::types::{PyBool, PyFloat, PyInt, PyString, PyTuple};
+use pyo3::types::{PyBool, PyFloat, PyInt, PyString};
 use tickproof_core::{NumberError, Price, Qty, Side, Submission};
-use tickproof_publisher::{RowError, RowRules, Status, Sums, TradeBatch};
+use tickproof_publisher::{RowError, RowRules, Sums, TradeBatch};
 
-use crate::floats::Floats;
+use crate::floats::refuse_widened;
 
 /// The significant digits that a float is sure to keep. Any beyond them come from its arithmetic.
 const FLOAT_DIGITS: usize = 15;
@@ -41,13 +41,6 @@ impl From<RowError> for Fault {
             RowError::Code(_) => {
                 "; add it to the Publisher's kinds, where 'regular': '*' covers all the rest"
             }
-            RowError::Cancel(_) => {
-                "; drop the row, and give a bust to amend(). If it is a trade, drop that column"
-            }
-            RowError::Status(..) => {
-                "; drop the row, and give a bust or correction to amend(). If it is a trade, give Publisher \
-                 actions={'new': 'T'} with that value, which covers only one column, and drop any that marks no cancel"
-            }
             RowError::Action(_) => {
                 "; drop the row, and give a bust or correction to amend(). If it is a trade, \
                  give Publisher actions={'new': 'T'} with \
@@ -59,61 +52,20 @@ impl From<RowError> for Fault {
     }
 }
 
-/// What only the rows of one send together can show.
-#[derive(Default)]
-pub struct Columns {
-    sums: Sums,
-    /// The prices and the quantities.
-    floats: [Floats; 2],
-}
-
-/// What a publisher's earlier sends have shown.
-#[derive(Default)]
-pub struct Known {
-    floats: [Floats; 2],
-}
-
-impl Known {
-    /// Learns from a send, or says which of its rows is refused.
-    pub fn admit(&mut self, Columns { sums, floats }: Columns) -> Result<(), (u64, Fault)> {
-        for ((part, own), earlier) in ["price", "qty"].into_iter().zip(&floats).zip(&self.floats) {
-            own.check(part, earlier).map_err(|(row, cause)| (row, cause.into()))?;
-        }
-        if sums.are_in_first_row() {
-            return Err((1, RowError::Sum.into()));
-        }
-        self.floats.iter_mut().zip(floats).for_each(|(earlier, own)| earlier.learn(own));
-        Ok(())
-    }
-}
-
 /// Appends a row, or says what is wrong with it. The row has its symbol, price, quantity, side, ref, action and kind, and then
-/// its ignored fields. It may stop after the quantity. In the place of an action it may have a tuple of the action, whether
-/// the table has that column, and pairs of a [`Status`] and its value.
+/// its ignored fields. It may stop after the quantity.
 pub fn push(
     batch: &mut TradeBatch,
     rules: &RowRules,
-    columns: &mut Columns,
+    sums: &mut Sums,
     row: &[Bound<'_, PyAny>],
 ) -> Result<(), Fault> {
     let [symbol, price, qty, rest @ ..] = row else { return Err(Fault::Bad("it is short".into())) };
     let none = symbol.py().None().into_bound(symbol.py());
     let [side, reference, action, kind] =
         [0, 1, 2, 3].map(|at| rest.get(at).filter(|value| is_given(value)).unwrap_or(&none));
-    let (action, has_column, statuses): (_, _, Vec<(String, Bound<'_, PyAny>)>) =
-        match action.cast::<PyTuple>() {
-            Ok(all) => all.extract().map_err(Fault::Raised)?,
-            Err(_) => (action.clone(), true, Vec::new()),
-        };
-    let is_filled = |value: &Bound<'_, PyAny>| is_given(value) && !value.is_none();
-    if is_filled(&action) {
+    if !action.is_none() {
         rules.check_action(&action.str().map_err(Fault::Raised)?.to_string_lossy())?;
-    }
-    for (value, column) in Status::among(statuses.iter().map(|(heading, value)| (value, heading)), has_column)
-    {
-        if is_filled(value) {
-            rules.check_status(&column, &value.str().map_err(Fault::Raised)?.to_string_lossy())?;
-        }
     }
     let symbol = symbol_of(symbol)?;
     let is_side =
@@ -123,22 +75,14 @@ pub fn push(
         .find(is_side)
         .ok_or_else(|| format!("side {side:?} is not 'buy', 'sell' or None"))?;
     let reference = code("ref", reference)?;
-    let (given, price, qty) = ([price, qty], price_of("price", price)?, qty_of("qty", qty)?);
+    refuse_widened("price", price).and(refuse_widened("qty", qty))?;
+    let (price, qty) = (price_of("price", price)?, qty_of("qty", qty)?);
     let others = rest.iter().skip(3).filter_map(text).map(str::as_bytes);
     let kind = rules.kind(&code("kind", kind)?)?;
     let trade = rules.admit(Submission { symbol, price, qty, side, reference: &reference }, others)?;
-    rules.check_sums(&mut columns.sums, &trade)?;
-    let (number, [prices, quantities]) = (batch.len() as u64 + 1, &mut columns.floats);
-    prices.add(number, trade.symbol, given[0], price.0.unsigned_abs());
-    quantities.add(number, trade.symbol, given[1], qty.0);
+    rules.check_sums(sums, &trade)?;
     batch.push_as(kind, &trade);
     Ok(())
-}
-
-/// Whether a column with this heading may say that a row is no new trade, in a table that `has_actions` or not.
-#[pyfunction]
-pub fn is_status(heading: &str, has_actions: bool) -> bool {
-    !Status::among([((), heading)], has_actions).is_empty()
 }
 
 /// A frame has NaN for a missing value.

@@ -73,22 +73,16 @@ def test_a_price_in_fractions_passes_as_a_float_unless_it_has_two_readings(
     assert signed == [Decimal(price) for price in (*plain, *fine, 110.50390625)]
 
 
-def test_a_float_that_equals_a_float32_by_chance_is_known_by_its_column(
-    network: Network, publisher: Publisher
-) -> None:
-    rows = [("MR8", 999999.125, 123456792.0), ("MR8", 999999.123, 123456789.0)]
-    with pytest.raises(ValueError, match="row 3 of these: side"):
-        publisher.send([*rows, ("MR8", 1, 1, "no side")])
-    with pytest.raises(ValueError, match="widened"):
-        publisher.send(rows[:1])
-    publisher.send(rows)
-    publisher.send(rows[:1])
-    publisher.flush()
-    assert published(network, "MR8")[::2] == [("999999.125", "123456792", None, None)] * 2
+def test_no_other_float_excuses_one_that_may_be_widened(publisher: Publisher) -> None:
+    own, widened = ("MR8", 999999.123, 1), ("MR8", pandas.Series([999999.1], dtype="float32").item(), 1)
+    publisher.send([own])
+    for rows in ([widened], [own, widened], [widened, own], [("MR8", 1, 0.10000000149011612)]):
+        with pytest.raises(ValueError, match=r"\.1, widened .* astype\(str\)"):
+            publisher.send(rows)
 
 
 @pytest.mark.xfail(strict=True, raises=ValueError, reason="a widened 999999.1 is the same float")
-def test_it_needs_no_other_float(publisher: Publisher) -> None:
+def test_an_exact_float_that_equals_a_float32_passes(publisher: Publisher) -> None:
     publisher.send([("MR9", 999999.125, 1)])
 
 
@@ -97,13 +91,6 @@ def test_a_widened_float32_of_five_decimals_is_never_taken_for_256ths(publisher:
     rows: Any = frame.to_dict("records")
     with pytest.raises(ValueError, match="widened"):
         publisher.send(rows)
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it looks like the symbol's own floats")
-def test_nor_does_a_widened_float32_pass_beside_a_float_of_as_many_decimals(publisher: Publisher) -> None:
-    widened = pandas.Series([999999.1], dtype="float32").item()
-    with pytest.raises(ValueError, match="widened"):
-        publisher.send([("MR15", 999999.123, 1), ("MR15", widened, 1)])
 
 
 def test_a_trade_that_sums_the_rows_above_it_is_known_by_its_symbol(publisher: Publisher) -> None:
@@ -145,31 +132,36 @@ def test_a_column_of_actions_is_not_missed(network: Network, publisher: Publishe
         checking.send([{"symbol": "MR5", "price": 1, "qty": 1, "stage": "X"}])
 
 
-def test_a_venue_s_own_code_for_a_cancel_and_an_unknown_total_are_refused(network: Network) -> None:
-    frame = pandas.DataFrame(
-        {"symbol": "MR6", "price": [1, 2], "qty": 1, "status": ["F", "X"], "cancelled": False}
-    )
-    records: Any = frame.to_dict("records")
-    with Publisher(network.folder / "publisher.toml", "codes", actions={"new": "F"}) as publisher:
-        for rows in (frame, records):
-            with pytest.raises(ValueError, match='row 2 of these: "X" under "status"'):
+def test_a_column_is_read_or_ignored_by_name(network: Network) -> None:
+    to = network.folder / "publisher.toml"
+    frame = pandas.DataFrame({"symbol": "MR6", "price": [1, 2], "qty": 1, "Type": ["F", "X"], "note": ""})
+    sources: list[Any] = [frame, frame.to_dict("records"), frame.set_index("Type")]
+    with Publisher(to, "unread", ignore="note") as publisher:
+        for rows in sources:
+            with pytest.raises(ValueError, match=r"give Publisher ignore=\['note', 'Type'\]"):
                 publisher.send(rows)
-        with pytest.raises(ValueError, match="row 3 of these: it may be a row of totals"):
-            publisher.send([("MR6", 10, 1), ("MR6", 11, 2), ("Razem", 21, 3)])
-        publisher.send(frame.iloc[:1])
-    assert published(network, "MR6") == [("1", "1", None, None)]
-
-
-@pytest.mark.filterwarnings("ignore:ignoring the columns")
-def test_a_column_of_cancels_is_checked_beside_one_of_actions(network: Network, publisher: Publisher) -> None:
-    frame = pandas.DataFrame({"symbol": "MR12", "price": 1, "qty": 1, "cancelled": [False, True]})
-    frame = frame.assign(action="new", status="F")
-    sources: list[Any] = [frame, frame.to_dict("records")]
-    for rows in sources:
-        with pytest.raises(ValueError, match='row 2 of these: "True" under "cancelled"'):
+    with (
+        Publisher(to, "codes", ignore=["note"], actions={"new": "F"}) as publisher,
+        pytest.raises(ValueError, match='row 2 of these: the action "X"'),
+    ):
+        publisher.send(frame.rename(columns={"Type": "action"}))
+    assert published(network, "MR6") == []
+    with Publisher(to, "ignored", ignore=["note", "Type", "side"]) as publisher:
+        for rows in [*sources, frame.assign(side="B")]:
             publisher.send(rows)
-    with pytest.raises(ValueError, match='row 1 of these: the action "X"'):
-        publisher.send(frame.assign(action="X"))
-    publisher.send(frame.iloc[:1])
-    publisher.flush()
+    assert published(network, "MR6") == [("1", "1", None, None), ("2", "1", None, None)] * 4
+
+
+def test_an_amendment_s_column_is_read_or_ignored_by_name(publisher: Publisher) -> None:
+    row = {"action": "undo", "seq": 1, "symbol": "A", "was_price": 1, "was_qty": 1, "was_time_ns": 1, "by": 7}
+    with pytest.raises(ValueError, match=r"give amend ignore=\['by'\]"):
+        publisher.amend([row])
+    with pytest.raises(ValueError, match="not bust or correct"):
+        publisher.amend([row], ignore=["by"])
+
+
+def test_a_cancel_may_be_given_a_kind(network: Network) -> None:
+    kinds = {"void": "Cancelled", "regular": "Done"}
+    with Publisher(network.folder / "publisher.toml", "voids", kind="Status", kinds=kinds) as publisher:
+        publisher.send([{"symbol": "MR12", "price": 1, "qty": 1, "Status": it} for it in kinds.values()])
     assert len(published(network, "MR12")) == 1

@@ -46,12 +46,11 @@ def test_rows_and_frames_become_exact_trades(network: Network) -> None:
             "settled": False,
         }
     )
-    with Publisher(network.folder / "publisher.toml", "exact") as publisher:
+    with Publisher(network.folder / "publisher.toml", "exact", ignore=["settled"]) as publisher:
         acks = publisher.send(
             [("PY1", Decimal("1E+3"), 2), {"symbol": "PY1", "price": "-1.5", "qty": 0.1 + 0.2}]
         )
-        with pytest.warns(UserWarning, match="settled"):
-            acks += publisher.send(frame)
+        acks += publisher.send(frame)
         acks += publisher.flush()
     assert (acks[0].first_row, sum(ack.rows for ack in acks)) == (1, 4)
     assert published(network, "PY1") == [
@@ -124,7 +123,7 @@ def test_rows_that_have_names_are_read_by_them(network: Network) -> None:
             publisher.send(rows)
         with pytest.raises(ValueError, match="price and qty missing"):
             publisher.send(database.execute("SELECT symbol, qty AS size, price AS px FROM fills"))
-        with pytest.warns(UserWarning, match="aggressor"):
+        with pytest.raises(ValueError, match="aggressor"):
             publisher.send([{"symbol": "PY5B", "price": 1, "qty": 1, "aggressor": "buy"}])
     assert published(network, "PY5") == [("9101.5", "2", "buy", None)] * len(sources)
 
@@ -165,7 +164,14 @@ def test_a_float_or_an_integer_is_signed_as_it_shows(network: Network) -> None:
     prices = [round(rng.uniform(-1, 1) * 10 ** rng.randrange(10), rng.randrange(10)) for _ in range(20_000)]
     prices += [-0.0, 1e-9, 999999.999999999, 1000000.000000001, 9223372036, -9223372036]
     with Publisher(network.folder / "publisher.toml", "numbers") as publisher:
-        publisher.send(("PY18", price, 18446744073) for price in prices)
+        for price in prices:
+            narrow = numpy.float32(price)
+            if isinstance(price, float) and float(narrow) == price != float(str(narrow)):
+                with pytest.raises(ValueError, match="widened"):
+                    publisher.send([("PY18", price, 1)])
+                publisher.send([("PY18", str(price), 18446744073)])
+            else:
+                publisher.send([("PY18", price, 18446744073)])
         for price, qty in [(9223372037, 1), (1, -1), (1, -0.5), (1e-10, 1), (1.0000000001, 1), (10**30, 1)]:
             with pytest.raises(ValueError, match=r"outside|decimals"):
                 publisher.send([("PY18", price, qty)])
@@ -312,17 +318,15 @@ def test_flush_does_not_confirm_a_row_that_differs_between_two_comparisons(
             flush_other_rows(publisher)
 
 
-@pytest.mark.filterwarnings("ignore:ignoring the columns")
 def test_nothing_of_a_table_is_shifted_or_dropped_unseen(network: Network) -> None:
     frame = pandas.DataFrame({"ref": ["r1"], "symbol": "PY11", "price": 1.5, "qty": 2})
     report = pandas.DataFrame({"symbol": ["PY11B", "PY11B", "Total"], "price": 1, "qty": [2, 3, 5]})
     with (
         closing(sqlite3.connect(":memory:")) as database,
-        Publisher(network.folder / "publisher.toml", "tables") as publisher,
+        Publisher(network.folder / "publisher.toml", "tables", ignore=["Price", "desk"]) as publisher,
     ):
         database.row_factory = sqlite3.Row
-        with pytest.warns(UserWarning, match="Price"):
-            publisher.send(database.execute("SELECT 'PY11' symbol, 7 Price, 1.5 price, 2 qty, 'r1' ref"))
+        publisher.send(database.execute("SELECT 'PY11' symbol, 7 Price, 1.5 price, 2 qty, 'r1' ref"))
         publisher.send(frame.set_index("ref"))
         publisher.send([pandas.Series(["PY11", 1.5, 2, None, "r1"], index=range(1, 6))])
         refused: list[tuple[Any, str]] = [
@@ -341,10 +345,9 @@ def test_nothing_of_a_table_is_shifted_or_dropped_unseen(network: Network) -> No
     assert published(network, "PY11") == [("1.5", "2", None, "r1")] * 3
 
 
-@pytest.mark.filterwarnings("ignore:ignoring the columns")
 def test_a_total_s_label_is_a_trade_s_only_if_the_user_says_so(network: Network) -> None:
     to = network.folder / "publisher.toml"
-    with Publisher(to, "fills", no_totals=True) as publisher:
+    with Publisher(to, "fills", no_totals=True, ignore=["fill"]) as publisher:
         publisher.send(pandas.DataFrame({"symbol": "SUM", "price": 1, "qty": 1, "fill": ["Total"]}))
     with Publisher(to, "listed", symbols=["SUM"]) as publisher:
         publisher.send([("SUM", 2, 1)])
@@ -353,7 +356,7 @@ def test_a_total_s_label_is_a_trade_s_only_if_the_user_says_so(network: Network)
     assert [price for price, *_ in published(network, "SUM")] == ["1", "2"]
 
 
-def test_a_column_of_actions_is_never_ignored(network: Network) -> None:
+def test_a_column_of_actions_is_checked(network: Network) -> None:
     to = network.folder / "publisher.toml"
     frame = pandas.DataFrame({"symbol": "PY13", "price": 1, "qty": 1, "Action": ["New", None, "T", "cancel"]})
     sources: list[Any] = [

@@ -24,9 +24,8 @@ def test_kinds_are_published_only_when_named_and_come_back(network: Network) -> 
         named.send([("PYK", 5, 1, None, None, "odd"), {"symbol": "PYK", "price": 6, "qty": 1, "kind": ""}])
         with pytest.raises(ValueError, match="is no kind"):
             named.send([("PYK", 9, 1, None, None, "I")])
-    with Publisher(to, "unnamed") as unnamed:
-        with pytest.warns(UserWarning, match="ignoring"):
-            unnamed.send([{"symbol": "PYK", "price": 7, "qty": 1, "kind": "odd"}])
+    with Publisher(to, "unnamed", ignore=["kind"]) as unnamed:
+        unnamed.send([{"symbol": "PYK", "price": 7, "qty": 1, "kind": "odd"}])
         epoch = unnamed.flush()[-1].epoch
     with pytest.raises(ValueError, match="kinds needs the column"):
         Publisher(to, "columnless", kinds={"odd": "I"})

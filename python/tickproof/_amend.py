@@ -3,18 +3,19 @@
 from __future__ import annotations
 
 import warnings
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from os import PathLike
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 from . import _native
-from ._tables import by_name, column_values, described, find, is_frame, names_of, warn_of, with_columns
+from ._tables import by_name, column_values, described, find, is_frame, names_of, with_columns, words
 
 if TYPE_CHECKING:
     from ._tables import Rows
 
 _PARTS = ("action", "seq", "symbol", "was_price", "was_qty", "price", "qty", "id", "was_time_ns")
 _REQUIRED = tuple(part for part in _PARTS if part not in ("price", "qty", "id"))
+_UNREAD = "If one holds a part of an amendment, rename it. If none does, give amend"
 
 
 class AmendAck(NamedTuple):
@@ -28,18 +29,19 @@ class AmendAck(NamedTuple):
     """Whether a later amendment has changed the same trade again."""
 
 
-def amend(to: str | PathLike[str], rows: Rows) -> list[AmendAck]:
+def amend(to: str | PathLike[str], rows: Rows, *, ignore: Iterable[str] = ()) -> list[AmendAck]:
     """Busts and corrects trades, and returns an acknowledgement for each row once all are signed.
 
     `to` is the file of a publisher that was added with `--may-amend`. A row has `action`, `seq`, `symbol`,
     `was_price`, `was_qty`, `price`, `qty`, `id` and `was_time_ns`: by name if it has names, and otherwise in
     that order, with None for what it lacks. The action is "bust", with no price and qty, or "correct", with
     both. The id is optional. `was_time_ns` is the `time_ns` of the acknowledgement or trade that gave `seq`.
+    Any other column is refused unless `ignore` names it.
 
     Every row is compared with its trade before any is applied, and one that does not match raises ValueError.
     Repeating a row changes nothing, so after any other failure give the same rows again.
     """
-    acks = [AmendAck(*ack) for ack in _native.amend(to, _fields(rows))]
+    acks = [AmendAck(*ack) for ack in _native.amend(to, _fields(rows, words(ignore)))]
     if stale := [seq for seq, ack in {ack.seq: ack for ack in acks}.items() if ack.repeat and ack.superseded]:
         warnings.warn(
             f"the rows for the trades {stale[:20]} were applied before, and those have been amended since; "
@@ -49,11 +51,12 @@ def amend(to: str | PathLike[str], rows: Rows) -> list[AmendAck]:
     return acks
 
 
-def _fields(rows: Any) -> Iterator[tuple[Any, ...]]:
+def _fields(rows: Any, ignore: tuple[Any, ...]) -> Iterator[tuple[Any, ...]]:
     """Each row's parts."""
     if is_frame(rows):
-        frame = with_columns(rows, _PARTS)
-        yield from zip(*(column_values(frame, key) for key in _keys(tuple(frame.columns))), strict=True)
+        frame = with_columns(rows)
+        keys = find(tuple(frame.columns), _PARTS, _REQUIRED, ignore, _UNREAD)
+        yield from zip(*(column_values(frame, key) for key in keys), strict=True)
         return
     known, keys = None, tuple[Any, ...]()
     for row in described(rows, _PARTS):
@@ -67,12 +70,6 @@ def _fields(rows: Any) -> Iterator[tuple[Any, ...]]:
             yield tuple(row)
             continue
         if names != known:
-            known, keys = names, _keys(names)
+            known, keys = names, find(names, _PARTS, _REQUIRED, ignore, _UNREAD)
         named = by_name(row, names)
         yield tuple([None if key is None else named[key] for key in keys])
-
-
-def _keys(names: tuple[Any, ...]) -> tuple[Any, ...]:
-    keys = find(names, _PARTS, _REQUIRED)
-    warn_of([name for name in names if name not in keys])
-    return keys

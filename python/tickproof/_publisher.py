@@ -6,15 +6,13 @@ import os
 import warnings
 from collections.abc import Iterable, Iterator, Mapping, Set
 from datetime import datetime
-from functools import lru_cache
-from itertools import repeat
 from os import PathLike
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 from ._amend import AmendAck, amend
 from ._client import time_text
-from ._native import Outbox, PublishError, is_status
-from ._tables import by_name, column_values, described, find, is_frame, names_of, warn_of, with_columns
+from ._native import Outbox, PublishError
+from ._tables import by_name, column_values, described, find, is_frame, names_of, with_columns, words
 
 if TYPE_CHECKING:
     from ._tables import Rows
@@ -22,8 +20,11 @@ if TYPE_CHECKING:
 _REQUIRED = ("symbol", "price", "qty")
 _OPTIONAL = ("side", "ref")
 _PARTS = (*_REQUIRED, *_OPTIONAL, "action")
-_ACTION = _PARTS.index("action")
 _PLAIN_LENGTHS = range(len(_REQUIRED), len(_PARTS))
+_UNREAD = (
+    "If one can mark a cancel or a correction, rename it to action and give its values for a trade, as in "
+    "actions={'new': 'Filled'}. If none can, give Publisher"
+)
 
 
 class Ack(NamedTuple):
@@ -44,6 +45,8 @@ class Publisher:
     that has rows is refused. Leaving a `with` block waits for every acknowledgement, unless an error ends it.
     `new_trades`, without `resume`, starts a stream that was refused because the feed may have its rows.
 
+    A column that is not read may mark a cancel, so it is refused unless `ignore` names it.
+
     A row that may be no trade is refused. `no_totals` says that a field such as "Total" or "SUM" labels no
     row of totals. `actions`, as in `{"new": "T"}`, says which values of a column named `action` mean a new
     trade, besides "new" and an empty one. `symbols` lists the only symbols that may trade.
@@ -60,6 +63,7 @@ class Publisher:
         *,
         resume: bool = False,
         new_trades: bool = False,
+        ignore: Iterable[str] = (),
         no_totals: bool = False,
         actions: Mapping[str, str | Iterable[str]] | None = None,
         symbols: Iterable[str] | None = None,
@@ -71,13 +75,14 @@ class Publisher:
         self._was_cut_short, self._process = False, os.getpid()
         if actions and set(actions) != {"new"}:
             raise ValueError(f"actions has only the key 'new', as in {{'new': 'T'}}, not {list(actions)}")
-        listed = None if symbols is None else set(_words(symbols))
-        new_actions = _words(actions["new"]) if actions else []
+        listed = None if symbols is None else set(words(symbols))
+        new_actions = list(words(actions["new"])) if actions else []
         if kinds is not None and kind is None:
             raise ValueError("kinds needs the column that it reads, as in kind='COND'")
-        codes = [(name, code) for name, given in (kinds or {}).items() for code in _words(given)]
-        self._needed = (*_REQUIRED, *([kind] if kind else []), *(["action"] if actions else []))
-        self._kind, start, rules = kind, (resume, new_trades), (no_totals, listed, new_actions)
+        codes = [(name, code) for name, given in (kinds or {}).items() for code in words(given)]
+        needed = (*_REQUIRED, *([kind] if kind else []), *(["action"] if actions else []))
+        self._layout = _Layout(kind, needed, words(ignore))
+        start, rules = (resume, new_trades), (no_totals, listed, new_actions)
         self._outbox = self._open = Outbox(to, stream, start, rules, None if kinds is None else codes)
 
     def position(self) -> bytes | None:
@@ -105,7 +110,7 @@ class Publisher:
         names, and otherwise in that order. A float that has more than 9 decimals is read at 15 significant
         digits, so 0.00031099999999999997 is 0.000311. A number that still has more is refused, never rounded.
         So is a float32 that shows one number and equals another, and a float that it may have been widened
-        to, unless other floats of its symbol have as many decimals. Send a frame itself, not its rows.
+        to. Send a frame itself, not its rows.
 
         `position` says where the source stands after these rows, which may be none, and commits with them. It
         has up to 1,024 bytes, and text is stored as UTF-8.
@@ -120,7 +125,7 @@ class Publisher:
             raise PublishError(
                 "the last send had queued its rows when it was interrupted; close, and resume the stream"
             )
-        fields = (_columns if is_frame(rows) else _rows)(rows, self._kind, self._needed)
+        fields = (_columns if is_frame(rows) else _rows)(rows, self._layout)
         encoded = position.encode() if isinstance(position, str) else position
         returned: list[list[tuple[int, int, int, int, int]]] = []
         try:
@@ -140,9 +145,9 @@ class Publisher:
         """
         return [Ack(*ack) for ack in self._open.flush()]
 
-    def amend(self, rows: Rows) -> list[AmendAck]:
+    def amend(self, rows: Rows, *, ignore: Iterable[str] = ()) -> list[AmendAck]:
         """Busts and corrects trades, as `tickproof.amend` does. Other threads can go on sending meanwhile."""
-        return amend(self._to, rows)
+        return amend(self._to, rows, ignore=ignore)
 
     def close(self) -> None:
         """Flushes and ends the stream. Fails if a resumed stream was given fewer rows than it had."""
@@ -189,13 +194,23 @@ class Publisher:
             self.close()
 
 
-def _words(given: str | Iterable[str]) -> list[str]:
-    return [given] if isinstance(given, str) else list(given)
+class _Layout(NamedTuple):
+    """What the user has said about the columns."""
+
+    kind: str | None
+    needed: tuple[str, ...]
+    ignore: tuple[Any, ...]
+
+    def keys(self, names: tuple[Any, ...]) -> tuple[Any, ...]:
+        """Each part's name among `names`, or None, and last that of the column of kinds."""
+        if self.kind is None:
+            return (*find(names, _PARTS, self.needed, self.ignore, _UNREAD), None)
+        return find(names, (*_PARTS, self.kind), self.needed, self.ignore, _UNREAD)
 
 
-def _rows(rows: Any, kind: str | None, needed: tuple[str, ...]) -> Iterator[tuple[Any, ...]]:
+def _rows(rows: Any, layout: _Layout) -> Iterator[tuple[Any, ...]]:
     """Each row's parts, and then its ignored fields."""
-    known, keys, statuses = None, tuple[Any, ...](), list[Any]()
+    known, keys, kind = None, tuple[Any, ...](), layout.kind
     for row in described(rows, (*_REQUIRED, *_OPTIONAL, kind or "action", "action")):
         if type(row) in (tuple, list) and len(row) in _PLAIN_LENGTHS:
             yield tuple(row)
@@ -212,46 +227,20 @@ def _rows(rows: Any, kind: str | None, needed: tuple[str, ...]) -> Iterator[tupl
             yield tuple(row)
             continue
         if names != known:
-            parts, statuses = _find(names, kind, needed)
-            ignored = [name for name in names if name not in (*parts, *statuses)]
-            warn_of(ignored)
-            known, keys = names, (*parts, *ignored)
+            parts = layout.keys(names)
+            known, keys = names, (*parts, *(name for name in names if name not in parts))
         named = row if type(row) is dict else by_name(row, names)
-        fields = [None if key is None else named[key] for key in keys]
-        if statuses:
-            pairs = [(name, named[name]) for name in statuses]
-            fields[_ACTION] = (fields[_ACTION], keys[_ACTION] is not None, pairs)
-        yield tuple(fields)
+        yield tuple([None if key is None else named[key] for key in keys])
 
 
-def _columns(frame: Any, kind: str | None, needed: tuple[str, ...]) -> Iterator[tuple[Any, ...]]:
+def _columns(frame: Any, layout: _Layout) -> Iterator[tuple[Any, ...]]:
     """Like `_rows`, for a frame."""
-    frame = with_columns(frame, (*_PARTS, kind) if kind else _PARTS)
-    keys, statuses = _find(tuple(frame.columns), kind, needed)
-    warn_of([name for name in frame.columns if name not in (*keys, *statuses)])
+    frame = with_columns(frame)
+    keys = layout.keys(tuple(frame.columns))
     columns = [column_values(frame, key) for key in keys]
-    if statuses:
-        pairs = zip(*(zip(repeat(name), column_values(frame, name)) for name in statuses), strict=True)
-        columns[_ACTION] = zip(columns[_ACTION], repeat(keys[_ACTION] is not None), pairs)
 
     # A total's label may be in any other text.
     others = [column for name, column in frame.items() if name not in keys]
     others += map(frame.index.get_level_values, range(frame.index.nlevels))
     labels = [other.tolist() for other in others if other.dtype.kind in "OU"]
     return zip(*columns, *labels, strict=True)
-
-
-@lru_cache(maxsize=64)
-def _find(
-    names: tuple[Any, ...], kind: str | None, needed: tuple[str, ...]
-) -> tuple[tuple[Any, ...], list[Any]]:
-    """Each part's name among `names`, or None, and last that of the column `kind`.
-
-    Also returns the other columns that may say that a row is no new trade.
-    """
-    sought = _PARTS if kind is None else (*_PARTS, kind)
-    parts = find(names, sought, ())
-    unread = [name for name in names if isinstance(name, str) and name not in parts]
-    statuses = [name for name in unread if is_status(name, parts[_ACTION] is not None)]
-    find(names, (*sought, *statuses), tuple(part for part in needed if part != "action" or not statuses))
-    return (*parts, None) if kind is None else parts, statuses

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import warnings
 from collections.abc import Iterable, Mapping, Sequence
 from functools import lru_cache
 from itertools import repeat
@@ -79,10 +78,10 @@ def _listed(row: Any) -> tuple[str, ...]:
     return tuple(getattr(row, "__fields__", None) or getattr(row, "_fields", None) or ())
 
 
-def with_columns(frame: Any, parts: tuple[str, ...]) -> Any:
-    """The frame, with any of these that only its index has as columns."""
-    lacking = {part.strip().lower() for part in parts} - {str(name).strip().lower() for name in frame.columns}
-    levels = [name for name in frame.index.names if str(name).strip().lower() in lacking]
+def with_columns(frame: Any) -> Any:
+    """The frame, with a column for each name that only its index has."""
+    taken = {_plain(str(name)) for name in frame.columns}
+    levels = [name for name in frame.index.names if name is not None and _plain(str(name)) not in taken]
     return frame.reset_index(levels) if levels else frame
 
 
@@ -100,23 +99,36 @@ def column_values(frame: Any, name: Any) -> Iterable[Any]:
     return listed
 
 
+def words(given: Any) -> tuple[Any, ...]:
+    """One word or several."""
+    return (given,) if isinstance(given, str) else tuple(given)
+
+
 @lru_cache(maxsize=64)
-def find(names: tuple[Any, ...], parts: tuple[str, ...], required: tuple[str, ...]) -> tuple[Any, ...]:
-    """Each part's name among `names`, or None."""
+def find(
+    names: tuple[Any, ...],
+    parts: tuple[str, ...],
+    required: tuple[str, ...],
+    ignore: tuple[Any, ...],
+    remedy: str,
+) -> tuple[Any, ...]:
+    """Each part's name among `names`, or None.
+
+    Any other column may say that a row is not what it seems, so it must be in `ignore`. `remedy` says what
+    else to do with one.
+    """
+    kept = [name for name in names if name not in ignore]
 
     def name_of(part: str) -> Any:
-        sought = part.strip().lower()
-        alike = [name for name in names if isinstance(name, str) and _plain(name) == sought]
+        alike = [name for name in kept if isinstance(name, str) and _plain(name) == _plain(part)]
         found = [name for name in alike if name == part != "action"] or alike
         if len(found) > 1:
             raise ValueError(f"{part} is named twice, as {found}; drop one")
         return next(iter(found), None)
 
     if missing := [part for part in required if name_of(part) is None]:
-        raise ValueError(f"{' and '.join(missing)} missing among {list(names)}; rename or add the columns")
-    return tuple(map(name_of, parts))
-
-
-def warn_of(ignored: list[Any]) -> None:
-    if ignored:
-        warnings.warn(f"ignoring the columns {ignored}", stacklevel=4)
+        raise ValueError(f"{' and '.join(missing)} missing among {kept}; rename or add the columns")
+    keys = tuple(map(name_of, parts))
+    if unread := [name for name in kept if name not in keys]:
+        raise ValueError(f"some columns are neither read nor ignored. {remedy} ignore={[*ignore, *unread]}")
+    return keys

@@ -6,12 +6,8 @@ use tickproof_core::{KindError, Submission, TradeKind};
 
 use crate::totals::is_label;
 use crate::{
-    Invisible, KindCodes, Status, Sums, TradeError, Undecodable, check_reference, check_trade, clean_symbol,
+    Invisible, KindCodes, Sums, TradeError, Undecodable, check_reference, check_trade, clean_symbol,
 };
-
-/// What venues write in a column of statuses for a trade that does not stand. No list of them is complete.
-const CANCELS: [&str; 9] =
-    ["cancel", "cancelled", "canceled", "cancelado", "storniert", "bust", "busted", "void", "voided"];
 
 /// Why a row is not taken for a trade.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -24,15 +20,9 @@ pub enum RowError {
         "it may be a row of totals, since its qty is the sum of other rows', and its price their sum or average"
     )]
     Sum,
-    /// It has this value under this heading. See [`RowRules::new_actions`].
-    #[error("{} under {} may mark a trade that was cancelled or corrected", quoted(.0), quoted(.1))]
-    Status(String, String),
     /// It has this action. See [`RowRules::new_actions`].
     #[error("the action {} may not be a new trade, and publishing a row never cancels or corrects another", quoted(.0))]
     Action(String),
-    /// One of its ignored fields is this, which [`RowRules::new_actions`] does not list.
-    #[error("{} may mark a trade that was cancelled", quoted(.0))]
-    Cancel(String),
     /// It has this symbol. See [`RowRules::symbols`].
     #[error("the symbol {} is not listed", quoted(.0))]
     Unlisted(String),
@@ -89,15 +79,6 @@ impl RowRules {
         }
     }
 
-    /// The same for a value in another column that may say so.
-    pub fn check_status(&self, column: &Status, value: &str) -> Result<(), RowError> {
-        let rules = if column.is_explained { self } else { &Self::default() };
-        match column.is_unmarked(value) || rules.check_action(value).is_ok() {
-            true => Ok(()),
-            false => Err(RowError::Status(value.into(), column.heading.clone())),
-        }
-    }
-
     /// Refuses a trade that may be the total of the rows `above` it, and otherwise adds it to them. If the whole table is read
     /// before any row is published, end with [`Sums::are_in_first_row`].
     pub fn check_sums(&self, above: &mut Sums, trade: &Submission<'_>) -> Result<(), RowError> {
@@ -118,7 +99,8 @@ impl RowRules {
         }
     }
 
-    /// Returns the row's trade with its symbol [cleaned](clean_symbol). `others` are the row's ignored fields.
+    /// Returns the row's trade with its symbol [cleaned](clean_symbol). `others` are the row's other fields, any of which
+    /// may label a total.
     pub fn admit<'a: 'b, 'b>(
         &self,
         row: Submission<'a>,
@@ -132,13 +114,7 @@ impl RowRules {
         }
         let symbol = if self.symbols.is_some() { "" } else { trade.symbol };
         [symbol, trade.reference].into_iter().try_for_each(|field| self.check_label(field.as_bytes()))?;
-        for field in others {
-            self.check_label(field)?;
-            if CANCELS.iter().any(|word| field.trim_ascii().eq_ignore_ascii_case(word.as_bytes())) {
-                let word = String::from_utf8_lossy(field);
-                self.check_action(&word).map_err(|_| RowError::Cancel(word.into()))?;
-            }
-        }
+        others.into_iter().try_for_each(|field| self.check_label(field))?;
         Ok(trade)
     }
 

@@ -48,10 +48,7 @@ pub async fn run(mut args: Args) -> Result<()> {
     let name = Stdin::name_or(&args.file);
     args.format.text.compression = args.format.text.compression.or(Compression::of(&args.file));
     let contents = read(&args.file, &args.format).with_context(|| name.clone())?;
-    let Contents { rows, lines, ignored } = &contents;
-    if !ignored.is_empty() {
-        errln!("{name}: ignoring the columns {}", ignored.join(", "));
-    }
+    let Contents { rows, lines } = &contents;
     let failure = |error| match error {
         AmendError::Unmatched(rows) => {
             bad_input(rows.describe(|index| format!("{name}: line {}", lines[index])))

@@ -33,7 +33,7 @@ type ColumnNames = [Option<String>; PARTS.len()];
 #[command(next_help_heading = "Reading the file")]
 pub struct Format {
     /// The header's names for action, seq, symbol, was_price, was_qty, price, qty, id and was_time_ns, where they
-    /// differ. `id=` ignores a column
+    /// differ
     #[arg(long, value_name = "seq=A,was_price=B,...", default_value = "", hide_default_value = true)]
     #[arg(value_parser = |text: &str| column_names(text, PARTS, &REQUIRED))]
     columns: ColumnNames,
@@ -48,6 +48,8 @@ impl Layout for Format {
     const SIGNED: [usize; 2] = NOW;
     const USUAL_HEADER: &str = "action,seq,symbol,was_price,was_qty,price,qty,was_time_ns";
     const WITHOUT_HEADER: &str = "add one, such as action,seq,symbol,was_price,was_qty,price,qty,was_time_ns";
+    const UNREAD: &str =
+        "If one holds a part of an amendment, name it, as in --columns price=NewPrice. If none does";
 
     fn text(&self) -> &Text {
         &self.text
@@ -59,6 +61,14 @@ impl Layout for Format {
 
     fn is_required(&self, part: usize) -> bool {
         REQUIRED.contains(&part)
+    }
+
+    fn left_out(&self) -> impl Iterator<Item = &str> {
+        PARTS
+            .into_iter()
+            .zip(&self.columns)
+            .filter(|(_, name)| name.as_deref() == Some(""))
+            .map(|(part, _)| part)
     }
 
     fn other_remedy(&self, missing: &[usize]) -> &'static str {
@@ -88,8 +98,6 @@ pub struct Contents {
     pub rows: Vec<Amendment>,
     /// The line on which each row starts.
     pub lines: Vec<u64>,
-    /// The other columns, as they are to be shown.
-    pub ignored: Vec<String>,
 }
 
 /// Reads a whole file. Any row can settle an ambiguous one, not only those above.
@@ -108,7 +116,7 @@ pub fn read(bytes: &Arc<[u8]>, format: &Format) -> Result<Contents> {
 }
 
 fn read_rows(table: &mut Table, format: &Format, passes_over_doubts: bool) -> Result<Contents> {
-    let mut contents = Contents { ignored: table.header.ignored.clone(), ..Contents::default() };
+    let mut contents = Contents::default();
     for _ in 0..=MAX_AMENDMENTS {
         match next_row(table, format) {
             Ok(Some((line, row))) => {
@@ -249,6 +257,14 @@ mod tests {
             let said = understood(file, &Format::default());
             assert!(said.starts_with(error), "{said}");
         }
+    }
+
+    #[test]
+    fn a_column_is_read_or_ignored_by_name() {
+        let file = "was_time_ns,action,seq,symbol,was_price,was_qty,New qty\n7,bust,1,A,2,3,1\n";
+        assert!(understood(file, &Format::default()).ends_with("add --ignore New_qty"));
+        let text = Text { ignore: vec!["New_qty".into()], ..Text::default() };
+        assert!(understood(file, &Format { text, ..Format::default() }).ends_with("\nbust,1,A,2,3,,,,7\n"));
     }
 
     #[test]

@@ -8,7 +8,7 @@ use std::str::FromStr;
 use encoding_rs::Encoding;
 use encoding_rs_io::DecodeReaderBytesBuilder;
 use tickproof_core::Side;
-use tickproof_publisher::{KindCodes, RowRules, Status, clean_symbol};
+use tickproof_publisher::{KindCodes, RowRules, clean_symbol};
 
 use super::header::Header;
 use super::layout::{Columns, Layout};
@@ -33,7 +33,7 @@ pub const PROGRESS: usize = 8;
 #[derive(Clone, Debug, Default, clap::Args)]
 #[command(next_help_heading = "Reading the file")]
 pub struct Format {
-    /// The header's names for symbol, price, qty, side, ref and action, where they differ. `side=` ignores a column.
+    /// The header's names for symbol, price, qty, side, ref and action, where they differ.
     /// A column of kinds, positions or progress is read only if it is named here, as in kind=COND, position=offset or progress=time
     #[arg(long, value_name = "symbol=A,price=B,...", default_value = "", hide_default_value = true)]
     pub(super) columns: ColumnNames,
@@ -73,6 +73,9 @@ pub struct Format {
 #[derive(Clone, Debug, Default, clap::Args)]
 #[command(next_help_heading = "Reading the file")]
 pub struct Text {
+    /// The columns that are not to be read, by heading, or by position from 1 where they have none. Any other is refused
+    #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
+    pub(super) ignore: Vec<String>,
     /// Prices are integers in units of 10^-N
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(..=18))]
     pub(super) price_scale: Option<u8>,
@@ -117,6 +120,8 @@ impl Layout for Format {
     const USUAL_HEADER: &str = "symbol,price,qty";
     const WITHOUT_HEADER: &str =
         "give --no-header, and the columns' positions as in --columns symbol=1,price=2,qty=3";
+    const UNREAD: &str = "If one can mark a cancel or a correction, name it and its values for a trade, as in \
+                          --columns action=Status --actions new=Filled. If none can";
 
     fn text(&self) -> &Text {
         &self.text
@@ -147,36 +152,28 @@ impl Layout for Format {
         if missing.contains(&SYMBOL) { "give a file of one symbol --symbol NAME, and otherwise " } else { "" }
     }
 
-    fn actions(&self, headings: &[String], columns: &Columns) -> Result<Vec<usize>, &'static str> {
+    fn left_out(&self) -> impl Iterator<Item = &str> {
+        // `action=` says that no column marks a cancel, which one of that name contradicts.
+        let parts = PARTS.into_iter().zip(&self.columns.0);
+        parts
+            .filter(|(part, name)| *part != PARTS[ACTION] && name.as_deref() == Some(""))
+            .map(|(part, _)| part)
+    }
+
+    fn settle(&self, columns: &mut Columns) -> Result<(), &'static str> {
         if self.symbol.is_some() && columns[SYMBOL].is_some() {
-            return Err("it has a symbol column; leave out --symbol, or add --columns symbol=");
+            return Err("it has a symbol column; leave out --symbol, or add --ignore symbol");
         }
-        // No flag gets a column of this name ignored, but it may hold a part of the trade, such as its side.
-        let is_action = |at: &usize| {
-            headings[*at].eq_ignore_ascii_case(PARTS[ACTION]) && !columns[..ACTION].contains(&Some(*at))
-                || self.is_needed(ACTION) && columns[ACTION] == Some(*at)
-        };
-        let actions = Vec::from_iter((0..headings.len()).filter(is_action));
-        if actions.is_empty() && !self.actions.0.is_empty() && self.statuses(headings, columns).is_empty() {
+        // A column of this name may hold a part of the trade, such as its side.
+        if !self.is_needed(ACTION) && columns[..ACTION].contains(&columns[ACTION]) {
+            columns[ACTION] = None;
+        }
+        if columns[ACTION].is_none() && !self.actions.0.is_empty() {
             return Err(
                 "it has no action column for --actions to check; name one, as in --columns action=Status",
             );
         }
-        Ok(actions)
-    }
-
-    fn statuses(&self, headings: &[String], columns: &Columns) -> Vec<(usize, Status)> {
-        let has_actions = headings.iter().enumerate().any(|(at, heading)| {
-            heading.eq_ignore_ascii_case(PARTS[ACTION]) && !columns[..ACTION].contains(&Some(at))
-        });
-        let is_unread = |(at, _): &(usize, &String)| !self.no_header && !columns.contains(&Some(*at));
-        let named = self.given_name(ACTION);
-        let found =
-            Status::among(headings.iter().enumerate().filter(is_unread), has_actions || named.is_some());
-        found
-            .into_iter()
-            .map(|(at, column)| (at, if named == Some("") { column.waived() } else { column }))
-            .collect()
+        Ok(())
     }
 
     fn is_whole(&self, header: &Header, last: usize, word: &str, is_quoted: bool) -> bool {
@@ -185,8 +182,7 @@ impl Layout for Format {
         let is_text = holds(SYMBOL) || holds(REF) || holds(KIND) || holds(POSITION) || holds(PROGRESS);
         let may_go_on = NUMBERS.into_iter().any(holds)
             || holds(SIDE) && !self.sides.is_whole(word)
-            || header.actions.contains(&last) && !word.eq_ignore_ascii_case("new")
-            || header.statuses.iter().any(|(at, _)| *at == last);
+            || holds(ACTION) && !word.eq_ignore_ascii_case("new");
         !is_text && (is_quoted || !may_go_on)
     }
 

@@ -1,11 +1,11 @@
 //! Finds the header below any title, and with it the separator and the columns.
 
 use anyhow::{Result, bail};
-use tickproof_publisher::Status;
 
 use super::layout::{Columns, Layout};
 use super::numbers::is_number;
 use super::records::{Lines, Record};
+use super::unread::{Unread, is_ignored};
 use super::{OPEN_QUOTE, bad_line, damage, quoted, unpadded};
 use crate::exit::BadInput;
 
@@ -22,12 +22,7 @@ pub struct Header {
     pub separator: u8,
     pub parts: &'static [&'static str],
     pub columns: Columns,
-    /// The fields that say whether a row is a new trade.
-    pub actions: Vec<usize>,
-    /// Those that may say so too, by their headings.
-    pub statuses: Vec<(usize, Status)>,
-    /// The other fields, as they are to be shown.
-    pub ignored: Vec<String>,
+    pub unread: Unread,
     /// The fields up to the last one that has a name.
     pub named_width: usize,
     pub width: usize,
@@ -92,6 +87,9 @@ impl Candidate {
     /// Where the column for `part` is, if this is the header.
     fn places<L: Layout>(&self, part: usize, layout: &L) -> Vec<usize> {
         let name = layout.name(part);
+        if !layout.is_needed(part) && is_ignored(name, layout) {
+            return Vec::new();
+        }
         let named = |is_named: &dyn Fn(&str) -> bool| {
             Vec::from_iter(
                 (0..self.fields.len()).filter(|at| !name.is_empty() && is_named(&self.fields[*at])),
@@ -177,7 +175,7 @@ impl Header {
                 bad_line(header.line, OPEN_QUOTE)
             });
         }
-        Self::new(header, columns, layout, |at| quoted(&header.fields[at]))
+        Self::new(header, &header.fields, columns, layout)
     }
 
     fn by_position<L: Layout>(first_row: &[Candidate], layout: &L) -> Result<Self> {
@@ -196,29 +194,22 @@ impl Header {
             let advice = "check the positions in --columns, or leave out --no-header if this is one";
             bail!(bad_line(first_row[0].line, format!("this is not {} in those columns; {advice}", L::ROW)));
         };
-        let header = Self::new(row, columns, layout, |at| (at + 1).to_string())?;
+        let header = Self::new(row, &vec![String::new(); row.fields.len()], columns, layout)?;
         Ok(Self { named_width: width, ..header })
     }
 
     fn new<L: Layout>(
         line: &Candidate,
-        columns: Columns,
+        headings: &[String],
+        mut columns: Columns,
         layout: &L,
-        show: impl Fn(usize) -> String,
     ) -> Result<Self> {
         let Candidate { separator, padded, ref fields, .. } = *line;
         let named_width = fields.iter().rposition(|field| !field.is_empty()).map_or(0, |last| last + 1);
         if damage::holds_next_row(fields, columns.iter().flatten().max().map_or(0, |last| last + 1)) {
             bail!(bad_line(line.line, damage::UNKNOWN_ENDS));
         }
-        let actions = layout.actions(fields, &columns).map_err(|cause| bad_line(line.line, cause))?;
-        let statuses = layout.statuses(fields, &columns);
-        let is_ignored = |at: &usize| {
-            !columns.contains(&Some(*at))
-                && !actions.contains(at)
-                && statuses.iter().all(|(other, _)| other != at)
-        };
-        let ignored = (0..named_width).filter(is_ignored).map(show).collect();
+        layout.settle(&mut columns).map_err(|cause| bad_line(line.line, cause))?;
         Ok(Self {
             line: line.line,
             has_numbers: layout.has_header()
@@ -227,9 +218,7 @@ impl Header {
             separator,
             parts: L::PARTS,
             columns,
-            actions,
-            statuses,
-            ignored,
+            unread: Unread::among(headings, line.line, &columns, layout)?,
             named_width,
             width: fields.len(),
             padded,

@@ -1,7 +1,5 @@
 //! What differs between a file of trades and one of amendments.
 
-use tickproof_publisher::Status;
-
 use super::format::Text;
 use super::header::Header;
 
@@ -20,6 +18,8 @@ pub trait Layout {
     const USUAL_HEADER: &str;
     /// What to do with a file that has no header.
     const WITHOUT_HEADER: &str;
+    /// What to do with columns that are not read. It ends with the case in which they may be ignored.
+    const UNREAD: &str;
 
     fn text(&self) -> &Text;
 
@@ -29,10 +29,8 @@ pub trait Layout {
     /// Whether the part needs a column even if none is named for it.
     fn is_required(&self, part: usize) -> bool;
 
-    /// The fields that would be ignored, but whose headings say that they may mark a cancel.
-    fn statuses(&self, _headings: &[String], _columns: &Columns) -> Vec<(usize, Status)> {
-        Vec::new()
-    }
+    /// The parts whose own columns `--columns` ignores, as `side=` does.
+    fn left_out(&self) -> impl Iterator<Item = &str>;
 
     /// Whether no longer line could give another row than one that ends with `word` in the field `last`.
     fn is_whole(&self, header: &Header, last: usize, word: &str, is_quoted: bool) -> bool;
@@ -62,8 +60,8 @@ pub trait Layout {
         ""
     }
 
-    /// The fields that say whether a row is a new trade, or what is wrong with these columns.
-    fn actions(&self, _headings: &[String], _columns: &Columns) -> Result<Vec<usize>, &'static str> {
-        Ok(Vec::new())
+    /// Settles a column that two parts have found, or says what is wrong with these columns.
+    fn settle(&self, _columns: &mut Columns) -> Result<(), &'static str> {
+        Ok(())
     }
 }

@@ -14,6 +14,7 @@ mod shift;
 mod table;
 #[cfg(test)]
 mod tests;
+mod unread;
 mod writer;
 
 use std::fmt::Display;
@@ -122,11 +123,6 @@ impl Reader {
         Ok(reader)
     }
 
-    /// The columns that give no part of a trade, as they are to be shown.
-    pub fn ignored(&self) -> &[String] {
-        &self.table.header.ignored
-    }
-
     /// Fails if the last line was left out because it may have been cut. That is known at the end, or after
     /// [`check`](Self::check).
     pub fn finish(&self) -> Result<(), UnendedLine> {
@@ -143,13 +139,9 @@ impl Reader {
             return Ok(Some(Line { row: None, position, through_ns: read_progress(&self.table, line)? }));
         }
         drop(fields);
-        for at in &self.table.header.actions {
-            let action = String::from_utf8_lossy(self.table.record.field(*at));
+        if let Some(at) = columns[ACTION] {
+            let action = String::from_utf8_lossy(self.table.record.field(at));
             self.rules.check_action(unpadded(&action)).map_err(|error| bad_row(line, &error))?;
-        }
-        for (at, column) in &self.table.header.statuses {
-            let value = String::from_utf8_lossy(self.table.record.field(*at));
-            self.rules.check_status(column, unpadded(&value)).map_err(|error| bad_row(line, &error))?;
         }
         let (price, qty) =
             (self.table.price(line, 1, &self.format.text), self.table.qty(line, 2, &self.format.text));
@@ -157,8 +149,7 @@ impl Reader {
         let text = |part| self.table.text(line, part);
         let word = unpadded(text(SIDE)?);
         let side = self.format.sides.side(word).ok_or_else(|| {
-            let advice =
-                "say what it means, as in --sides buy=B,sell=A,none=N, or ignore it with --columns side=";
+            let advice = "say what it means, as in --sides buy=B,sell=A,none=N, or give --ignore side";
             bad_line(line, format!("side {} is not buy, sell or empty; {advice}", quoted(word)))
         })?;
         let reference = if self.table.header.padded { unpadded(text(REF)?) } else { text(REF)? };
@@ -223,15 +214,6 @@ fn bad_row(line: u64, error: &RowError) -> anyhow::Error {
         RowError::Kind(_) => "; say what the column's values mean, as in --kinds 'odd=I|X,regular=*'",
         RowError::Code(_) => {
             "; add it to --kinds, in double quotes if it has a comma or a |. regular=* covers all the rest"
-        }
-        RowError::Cancel(_) => {
-            "; remove the row, and give a bust to `tickproof amend`. If it is a trade, name that column and all the values \
-             that mean a trade, as in --columns action=Status --actions new=Filled,new=Cancelled"
-        }
-        RowError::Status(..) => {
-            "; remove the row, and give a bust or correction to `tickproof amend`. If it is a trade, name the column that \
-             marks cancels and its values for a trade, as in --columns action=Status --actions new=Filled,new=T, \
-             or give --columns action= if no such column ever marks a cancel, with --actions new=Y if even a yes is a trade"
         }
         RowError::Action(_) => {
             "; remove the row, and give a bust or correction to `tickproof amend`. If it is a trade, say so as in --actions new=T, or give \

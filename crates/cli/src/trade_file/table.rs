@@ -63,7 +63,7 @@ impl Table {
     }
 
     /// Fills `record` with the next row that is not blank, and returns its line.
-    pub fn next_record(&mut self, layout: &impl Layout) -> Result<Option<u64>> {
+    pub fn next_record<L: Layout>(&mut self, layout: &L) -> Result<Option<u64>> {
         while self.lines.next(&mut self.line)? {
             let line = self.lines.number;
             // Files that were joined have a mark each, and it would hide a quote behind it.
@@ -103,7 +103,8 @@ impl Table {
                 self.lengths = self.record.fields().map(<[u8]>::len).collect();
             }
             if fits && found == *self.width.get_or_insert(found) {
-                return self.check_shift(line, layout).map(|()| Some(line));
+                self.check_shift(line, layout)?;
+                return self.header.unread.check::<L>(&self.record, line).map(|()| Some(line));
             }
             let expected = self.width.unwrap_or(*width);
             let advice = match *separator {

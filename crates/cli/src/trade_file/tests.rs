@@ -63,7 +63,7 @@ fn every_way_of_saving_a_file_gives_the_same_trades() {
             .into(),
     ];
     for file in variants {
-        assert_eq!(read(&file, &Format::default()), CLEAN, "{file:?}");
+        assert_eq!(read(&file, &format_of("")), CLEAN, "{file:?}");
     }
     let utf16: Vec<u8> = format!("\u{feff}{CLEAN}").encode_utf16().flat_map(u16::to_le_bytes).collect();
     assert_eq!(read(utf16, &Format::default()), CLEAN);
@@ -151,13 +151,14 @@ fn a_file_without_one_clear_header_is_refused() {
     }
 }
 
+/// With these flags, and one that ignores the columns that these tests use for asides.
 fn format_of(flags: &str) -> Format {
     #[derive(Parser)]
     struct Flags {
         #[command(flatten)]
         format: Format,
     }
-    Flags::parse_from(format!("publish {flags}").split_whitespace()).format
+    Flags::parse_from(format!("publish --ignore note,time {flags}").split_whitespace()).format
 }
 
 /// Reads a file under these flags, and leaves out the header of the answer.
@@ -207,7 +208,7 @@ fn a_venue_s_own_conventions_take_flags_that_the_refusals_name() {
     }
     assert_eq!(read_with(file, &flags), "ES,9101.5,1.5,buy,\nES,-0.000000005,0.1,sell,\nES,0,20,,\n");
     assert!(read_with(CLEAN, "--price-scale 2").contains("is not the integer"));
-    assert!(read_with(CLEAN, "--symbol ES").contains("--columns symbol="));
+    assert!(read_with(CLEAN, "--symbol ES").contains("--ignore symbol"));
     let makers = "symbol,price,qty,side\nA,1,1,buy\nA,1,1,sell\n";
     assert_eq!(read_with(makers, "--sides buy=sell,sell=buy"), "A,1,1,sell,\nA,1,1,buy,\n");
 }
@@ -240,7 +241,7 @@ fn a_total_is_refused_wherever_its_label_is_and_a_ticker_is_not() {
         ("time,price,qty\n9:00,2100,2\n9:01,2102,3\nTotal,4202,5", "--symbol ETH"),
         ("symbol,price,qty\nTIN,10,2\nTIN,12,3\nTIN Total,22,5", ""),
         ("symbol,price,qty\nLEAD,9,1\nTIN,12,3\nLEAD Total,9,1", ""),
-        ("symbol,price,qty,kind\nLEAD,9,1,\nTIN,12,3,\nLEAD,9,1,Total", ""),
+        ("symbol,price,qty,note\nLEAD,9,1,\nTIN,12,3,\nLEAD,9,1,Total", ""),
         ("symbol,price,qty\nLEAD,9,1\nTIN,12,3\nTotal:,12,3", ""),
         ("symbol,price,qty\nLEAD,9,1\nTIN,12,3\nGrand Total,10.5,2", ""),
         ("symbol,price,qty\nTIN,10,2\nTIN,12,3\nTOTAL,22,5", ""),
@@ -260,13 +261,13 @@ fn a_total_is_refused_wherever_its_label_is_and_a_ticker_is_not() {
         ("symbol,price,qty,side\nTIN,10,2,buy\nZINC,20,3,buy\nTOTAL,16,5,buy", ""),
         ("symbol,price,qty,side\nTIN,10,2,buy\nZINC,20,3,sell\nGrand Total,16,5,buy", ""),
         ("symbol,price,qty,side\nTIN,10,5,buy\nTIN,20,3,sell\nTOTAL,16,2,", ""),
-        ("symbol,price,qty,fill\nTIN,10,2,FULL\nZINC,20,3,PART\nTOTAL,16,5,", ""),
+        ("symbol,price,qty,note\nTIN,10,2,FULL\nZINC,20,3,PART\nTOTAL,16,5,", ""),
         ("Report\n\nsymbol,price,qty\nTotal,16,5\nTIN,10,2", ""),
         ("time,price,qty\n9:00,10,0.33\n9:01,10,0.33\nTotal,10,0.67", "--symbol ETH"),
         ("symbol,price,qty\nTIN,1,2.123\nTIN,3,4.001\nTOTAL,2,6.12", ""),
         ("symbol,price,qty\nTIN,1,0.33\nTIN,3,0.33\nTOTAL,2,0.67", ""),
         ("symbol,price,qty\nTIN,1,50.25\nZINC,3,70.5\nSUM,2,121", ""),
-        ("symbol,price,qty,kind\nTIN,1,2.123,\nTIN,3,4.001,\nTIN,2,6.12,Total", ""),
+        ("symbol,price,qty,note\nTIN,1,2.123,\nTIN,3,4.001,\nTIN,2,6.12,Total", ""),
     ] {
         let message = read_with(rows, flags);
         assert!(message.starts_with("line 4: ") && message.contains("--no-totals"), "{rows}: {message}");
@@ -296,23 +297,27 @@ fn a_list_of_symbols_admits_its_own_and_no_other() {
 }
 
 #[test]
-fn a_column_of_actions_is_never_ignored() {
-    let file = |action| format!("symbol,price,qty, Action,stage\nTIN,1,1,,ok\nTIN,2,1,{action},late\n");
+fn a_column_of_actions_is_checked_unless_it_is_ignored_by_name() {
+    let file = |action| format!("symbol,price,qty, Action,note\nTIN,1,1,,ok\nTIN,2,1,{action},late\n");
     for (action, flags) in [
         ("cancel", ""),
         ("T", ""),
         ("buy", ""),
         ("C", "--actions new=T"),
-        ("cancel", "--columns action="),
-        ("new", "--columns action=stage --actions new=ok"),
-        ("cancel", "--columns action=stage --actions new=ok,new=late"),
+        ("new", "--columns action=note --actions new=ok --ignore action"),
     ] {
         let message = read_with(file(action), flags);
         assert!(message.starts_with("line 3: the action") && message.contains("--actions"), "{message}");
     }
-    for (action, flags, side) in
-        [("NEW", "", ""), ("T", "--actions new=F,new=T", ""), ("buy", "--columns side=action", "buy")]
-    {
+    for flags in ["--columns action=", "--columns action=note --actions new=ok,new=late"] {
+        assert!(read_with(file("cancel"), flags).ends_with("--ignore Action"));
+    }
+    for (action, flags, side) in [
+        ("NEW", "", ""),
+        ("T", "--actions new=F,new=T", ""),
+        ("buy", "--columns side=action", "buy"),
+        ("hold", "--ignore action", ""),
+    ] {
         assert_eq!(read_with(file(action), flags), format!("TIN,1,1,,\nTIN,2,1,{side},\n"));
     }
 }
@@ -369,7 +374,8 @@ fn unquoted_commas_in_numbers_are_told_from_commas_that_end_rows() {
         assert!(message.starts_with("line 2: ") && message.contains(reading), "{message}");
     }
     assert!(
-        read_with("symbol,price,qty,,\nTIN,950.5,2,checked,\nZINC,1,250.5,3,\n", "").starts_with("line 3: ")
+        read_with("symbol,price,qty,,\nTIN,950.5,2,checked,\nZINC,1,250.5,3,\n", "--ignore 4")
+            .starts_with("line 3: ")
     );
     assert_eq!(read_with("symbol,price,qty\nTIN,10,2,\n", ""), "TIN,10,2,,\n");
     assert_eq!(read_with("symbol,price,qty,ref,\nTIN,10,2,7,\n", ""), "TIN,10,2,,7\n");
@@ -397,10 +403,10 @@ fn no_trade_is_taken_for_a_title_or_a_heading() {
 #[test]
 fn ordinary_exports_are_read() {
     for (file, flags) in [
-        ("T,s,S,v,p\n1,TIN,Buy,1020,1.86\n", "--columns symbol=s,price=p,qty=v"),
+        ("T,s,S,v,p\n1,TIN,Buy,1020,1.86\n", "--columns symbol=s,price=p,qty=v --ignore T,S"),
         ("symbol,price,qty,note\nTIN,1.86,1020,\"Late, by phone,\nconfirmed, see ticket\"\n", ""),
-        ("symbol,price,qty,\"Trade\ntime\"\nTIN,1.86,1020,9:00\n", ""),
-        ("symbol,\"Last\ntime\",price,qty\nTIN,9:00,1.86,1020\n", ""),
+        ("symbol,price,qty,\"Trade\ntime\"\nTIN,1.86,1020,9:00\n", "--ignore Trade_time"),
+        ("symbol,\"Last\ntime\",price,qty\nTIN,9:00,1.86,1020\n", "--ignore Last_time"),
         ("symbol,qty,price\nTIN,\"1,020\",1.86\n", ""),
         ("Opening balance,\"12,500.00\"\n\"Net: $1,234,567.00\"\nsymbol,price,qty\nTIN,1.86,1020\n", ""),
     ] {
@@ -428,7 +434,7 @@ fn a_column_of_kinds_is_read_only_when_named_and_each_value_is_matched_whole() {
     let kinds = |values: &str, columns: &str, codes: Option<&str>| {
         let file = format!("symbol,price,qty,kind\nA,1,1,{}", values.replace(';', "\nA,1,1,"));
         let kinds = codes.map(super::format::parse_kinds).transpose()?;
-        let format = Format { columns: columns.parse()?, kinds, ..Format::default() };
+        let format = Format { columns: columns.parse()?, kinds, ..format_of("--ignore kind") };
         let add = |names: &mut Vec<String>, row: &Row<'_>| names.push(row.kind.to_string());
         let checked = Reader::check(|| Ok(Cursor::new(file.clone())), &format, add);
         checked.map(|(names, _)| names.join(" ")).map_err(|error| error.to_string())

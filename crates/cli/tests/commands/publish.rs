@@ -218,13 +218,14 @@ fn a_pipe_that_does_not_block_is_waited_for() {
     rustix::io::ioctl_fionbio(&reader, true).unwrap();
     let mut command = crate::support::command(dir.path(), &["publish", "--dry-run", "-"]);
     let piped = std::process::Stdio::piped;
-    let mut child = command.stdin(reader).stdout(piped()).stderr(piped()).spawn().unwrap();
-    writer.write_all(b"symbol,price,qty,settled\n").unwrap();
-    let mut notice = String::new();
-    std::io::BufRead::read_line(&mut std::io::BufReader::new(child.stderr.take().unwrap()), &mut notice)
-        .unwrap();
-    assert_eq!(notice, "standard input: ignoring the columns \"settled\"\n");
-    writer.write_all(b"TIN,1,2,no\n").unwrap();
+    let child = command.stdin(reader).stdout(piped()).stderr(piped()).spawn().unwrap();
+    writer.write_all(b"symbol,price,qty\n").unwrap();
+    // The pipe is then empty for a while, once the command has read that.
+    while rustix::io::ioctl_fionread(&writer).unwrap() > 0 {
+        std::thread::yield_now();
+    }
+    std::thread::sleep(std::time::Duration::from_millis(100));
+    writer.write_all(b"TIN,1,2\n").unwrap();
     drop(writer);
     assert_eq!(child.wait_with_output().unwrap().stdout, b"symbol,price,qty,side,ref\nTIN,1,2,,\n");
 }

@@ -50,9 +50,6 @@ impl Input {
         let name = Stdin::name_or(path);
         format.text.compression = format.text.compression.or(Compression::of(path));
         let (checked, reader) = Self::start(path, format).with_context(|| name.clone())?;
-        if !reader.ignored().is_empty() {
-            errln!("{name}: ignoring the columns {}", reader.ignored().join(", "));
-        }
         let (rows, first) = checked.map(|Contents { rows, first }| (rows, first)).unzip();
         Ok(Self {
             name,

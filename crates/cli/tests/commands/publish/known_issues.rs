@@ -17,27 +17,6 @@ fn utf_16_without_a_mark_needs_no_flag() {
     );
 }
 
-/// At another venue, `X` under that heading marks a cross, which is a trade.
-#[test]
-#[should_panic(expected = "it needs --columns action=")]
-fn a_cancel_with_a_venue_s_own_code_under_an_unknown_heading_is_left_out() {
-    let dir = tempfile::tempdir().unwrap();
-    fs::write(dir.path().join("day.csv"), "symbol,price,qty,type\nTIN,1,2,X\n").unwrap();
-    let mut run = tickproof(dir.path(), &["publish", "--dry-run", "day.csv"]);
-    assert!(run.exit_code() != Some(0) || !run.stdout().contains("TIN,1,2"), "it needs --columns action=");
-}
-
-/// A ticker `RAZEM` that trades once has the same bytes. This one nets a buy and a sale.
-#[test]
-#[should_panic(expected = "it needs --symbols")]
-fn a_total_with_an_unknown_label_that_sums_no_rows_is_left_out() {
-    let dir = tempfile::tempdir().unwrap();
-    let file = "symbol,price,qty,side\nTIN,10,2,sell\nTIN,12,3,buy\nRAZEM,11,1,\n";
-    fs::write(dir.path().join("day.csv"), file).unwrap();
-    let mut run = tickproof(dir.path(), &["publish", "--dry-run", "day.csv"]);
-    assert!(run.exit_code() != Some(0) || !run.stdout().contains("RAZEM"), "it needs --symbols");
-}
-
 /// A total with the label `LEAD` has the same bytes.
 #[test]
 #[should_panic(expected = "it needs --no-totals")]

@@ -2,11 +2,14 @@
 
 use crate::support::tickproof;
 
+/// Ignores the columns that these tests use for asides.
+const DRY_RUN: [&str; 3] = ["publish", "--dry-run", "--ignore=time,note,desk"];
+
 /// The rows as they are understood, or the refusal.
 fn read(file: impl AsRef<[u8]>, flags: &[&str]) -> Result<String, String> {
     let dir = tempfile::tempdir().unwrap();
     std::fs::write(dir.path().join("day.csv"), file).unwrap();
-    let mut run = tickproof(dir.path(), &[&["publish", "--dry-run", "day.csv"], flags].concat());
+    let mut run = tickproof(dir.path(), &[&DRY_RUN[..], &["day.csv"], flags].concat());
     match run.exit_code() {
         Some(0) => Ok(run.stdout().split_once('\n').unwrap().1.into()),
         _ => Err(run.ends_with(2).stderr()),
@@ -16,7 +19,7 @@ fn read(file: impl AsRef<[u8]>, flags: &[&str]) -> Result<String, String> {
 /// How many rows are read from a pipe, unless it is refused.
 fn piped(text: &str) -> Option<usize> {
     let dir = tempfile::tempdir().unwrap();
-    let mut run = tickproof(dir.path(), &["publish", "--dry-run", "-"]);
+    let mut run = tickproof(dir.path(), &[&DRY_RUN[..], &["-"]].concat());
     run.write(text);
     (run.exit_code() == Some(0)).then(|| run.stdout().lines().count() - 1)
 }
@@ -87,9 +90,9 @@ fn rows_behind_unknown_line_ends_are_not_taken_for_columns() {
         assert_refused(format!("symbol,price,qty,note\n{rows}").replace('\n', end) + last, &[], "line ends");
         assert_refused(rows.replace('\n', end) + last, &["--no-header"], "line ends");
     }
-    assert_refused("symbol,price,qty,note~TIN,1,2,a~", &[], "line ends");
+    assert_refused("symbol,price,qty,note~TIN,1,2,a~", &["--ignore=note_TIN,1,2,a_"], "line ends");
     assert_eq!(read("symbol,price,qty,note\n", &[]).unwrap(), "");
-    assert_eq!(read("symbol,price,qty,2027\nTIN,1,2,x\n", &[]).unwrap(), "TIN,1,2,,\n");
+    assert_eq!(read("symbol,price,qty,2027\nTIN,1,2,x\n", &["--ignore=2027"]).unwrap(), "TIN,1,2,,\n");
 }
 
 #[test]
@@ -108,13 +111,48 @@ fn a_flag_can_name_a_value_that_has_its_separators() {
 }
 
 #[test]
-fn a_cancelled_row_is_not_signed_because_its_column_was_not_named() {
-    let file = |status| format!("symbol,price,qty,Stage\nTIN,1,2,Confirmed\nTIN,3,4,{status}\n");
-    assert_refused(file("X"), &["--actions", "new=Confirmed"], "no action column");
-    assert_refused(file("Cancelled"), &[], "line 3: \"Cancelled\" may mark");
-    assert_refused(file("VOID"), &[], "line 3");
-    let flags = ["--columns", "action=Stage", "--actions", "new=Confirmed,new=Cancelled"];
-    assert_eq!(read(file("Cancelled"), &flags).unwrap().lines().count(), 2);
+fn a_column_is_read_or_ignored_by_name_and_the_refusal_gives_the_flag() {
+    for (file, flags, line, names) in [
+        ("symbol,price,qty,type\nTIN,1,2,X\n", &[][..], 1, "type"),
+        ("symbol,price,qty,kind,position\nTIN,1,2,,\n", &[], 1, "kind,position"),
+        ("symbol,price,qty,Status\nTIN,1,2,X\n", &["--columns", "action="], 1, "Status"),
+        ("symbol,price,qty,ref,id\nTIN,1,2,7,\n", &["--columns", "ref=id"], 1, "ref"),
+        (
+            ",symbol,price,qty,\"Preço, \"\"$(x)\"\"\",-\u{1b},\n0,TIN,1,2,a,b,\n",
+            &[],
+            1,
+            "1,Preço_____x__,__",
+        ),
+        (",symbol,price,qty\n0,TIN,1,2\n", &[], 2, "1"),
+        ("TIN,1,2,X,,Y\n", &["--no-header"], 1, "4,6"),
+    ] {
+        let said = read(file, flags).unwrap_err();
+        assert!(said.contains(&format!("line {line}: ")) && said.contains("--columns action="), "{said}");
+        assert_eq!(said.trim_end().split_once(", add --ignore ").unwrap().1, names);
+        assert_eq!(read(file, &[flags, &["--ignore", names]].concat()).unwrap(), "TIN,1,2,,\n");
+    }
+    let file = "symbol,price,qty,side,Trade Time\nTIN,1,2,buy,9:30\n";
+    for flag in ["--ignore=side", "--columns=side="] {
+        assert_eq!(read(file, &[flag, "--ignore=trade time,absent"]).unwrap(), "TIN,1,2,,\n");
+    }
+}
+
+#[test]
+fn a_column_with_no_heading_passes_only_while_it_is_empty() {
+    let file = "symbol,price,qty,\nTIN,1.5,2,\n";
+    assert_eq!(piped(file), Some(1));
+    assert_eq!(piped(&format!("{file}TIN,1.5,2,X\n")), None);
+    assert_refused("TIN,1,2,\nTIN,3,4,X\n", &["--no-header"], "line 2: some columns");
+}
+
+#[test]
+fn a_column_that_marks_cancels_admits_only_the_values_that_are_explained() {
+    let file = "symbol,price,qty,Status\nTIN,1,2,Done\nTIN,3,4,Cancelled\n";
+    assert_refused(file, &["--actions=new=Done"], "no action column");
+    assert_refused(file, &["--columns=action=Status", "--actions=new=Done"], "line 3: the action");
+    assert_refused(file, &["--columns=kind=Status", "--kinds=regular=Done"], "line 3: no kind");
+    let kinds = read(file, &["--columns=kind=Status", "--kinds=void=Cancelled,regular=Done"]);
+    assert_eq!(kinds.unwrap(), "TIN,1,2,,,regular\nTIN,3,4,,,void\n");
 }
 
 #[test]
@@ -122,24 +160,6 @@ fn a_quote_that_a_backslash_escapes_is_not_moved() {
     let file = |reference| format!("symbol,price,qty,ref\nTIN,1,2,{reference}\n");
     assert_refused(file(r#""12\" bar""#), &[], "the ref has a quote after a backslash");
     assert_eq!(read(file(r#""12\"" bar""""#), &[]).unwrap(), "TIN,1,2,,\"12\\\"\" bar\"\"\"\n");
-}
-
-#[test]
-fn a_venue_s_own_code_in_a_column_of_statuses_is_refused_until_it_is_explained() {
-    let file = |heading, code| format!("symbol,price,qty,{heading}\nTIN,1,2,\nTIN,3,4,{code}\n");
-    for heading in ["flag", "Trade Status", "ExecType", "Trade Correction Indicator", "isCancelled"] {
-        assert_refused(file(heading, "X"), &[], &format!("line 3: \"X\" under {heading:?} may mark"));
-        assert_refused(file(heading, "X"), &["--actions", "new=T"], "line 3");
-        for flags in [["--actions", "new=X"], ["--columns", "action="]] {
-            assert_eq!(read(file(heading, "X"), &flags).unwrap().lines().count(), 2);
-        }
-    }
-    assert_refused(file("status", "0"), &[], "line 3");
-    for (heading, code) in
-        [("cancelled", "False"), ("CORR", "00"), ("correlation_id", "X"), ("aggressor_flag", "B")]
-    {
-        read(file(heading, code), &[]).unwrap();
-    }
 }
 
 #[test]
@@ -162,6 +182,16 @@ fn a_total_with_an_unknown_label_is_known_by_its_numbers() {
     assert_refused(file("TIN,12,2\nTIN,33,5"), &[], "line 5: it may be a row of totals");
 }
 
+/// The manual states this as an assumption: a ticker `RAZEM` that trades once has the same bytes.
+#[test]
+fn one_that_sums_no_rows_is_a_trade_unless_the_symbols_are_listed() {
+    let file = "symbol,price,qty,side\nTIN,10,2,sell\nTIN,12,3,buy\nRAZEM,11,1,\n";
+    assert!(read(file, &[]).unwrap().contains("RAZEM"));
+    let list = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&list, "TIN\n").unwrap();
+    assert_refused(file, &["--symbols", list.path().to_str().unwrap()], "line 4: the symbol");
+}
+
 #[test]
 fn a_total_with_an_unknown_label_above_its_rows_is_refused() {
     let file = "symbol,price,qty\nRAZEM,11,5\nTIN,10,2\nTIN,12,3\n";
@@ -179,36 +209,4 @@ fn a_trade_that_sums_the_rows_above_it_is_known_by_its_symbol_s_other_trades() {
         assert_eq!(read(file(rows), &[]).unwrap().lines().count(), 3);
         assert_eq!(piped(&file(rows)), Some(3));
     }
-}
-
-#[test]
-fn a_column_of_cancels_is_checked_whatever_is_said_of_another() {
-    let file =
-        |other, mark| format!("symbol,price,qty,Cancelled,{other}\nTIN,1,2,N,new\nTIN,3,4,{mark},new\n");
-    let (none, named) = (["--columns", "action="], ["--columns", "action=action", "--actions", "new=T"]);
-    for (other, flags) in [("Status", &none[..]), ("action", &[]), ("action", &none), ("action", &named)] {
-        assert_refused(file(other, "Y"), flags, "line 3: \"Y\" under \"Cancelled\"");
-        read(file(other, ""), flags).unwrap();
-    }
-    assert_refused(file("action", "X"), &[], "line 3");
-    for (no, yes) in [("f", "t"), ("0.0", "1.0")] {
-        read(file("action", no), &[]).unwrap();
-        assert_refused(file("action", yes), &none, "line 3");
-    }
-    let harmless = "symbol,price,qty,Cancellable,cancel_on_disconnect\nTIN,1,2,Y,Y\n";
-    assert_refused(harmless, &none, "with --actions new=Y");
-    read(harmless, &["--columns", "action=", "--actions", "new=Y"]).unwrap();
-    read(file("Status", "Y"), &["--columns", "action=Cancelled", "--actions", "new=N,new=Y"]).unwrap();
-    read("symbol,price,qty,action,last_amended\nTIN,1,2,new,09:30\n", &none).unwrap();
-}
-
-#[test]
-fn a_value_that_means_a_trade_in_one_column_explains_no_other() {
-    let marked = "symbol,price,qty,status,is_cancelled\nTIN,1,2,1,0\nTIN,3,4,1,1\n";
-    for flags in [&["--actions", "new=1"][..], &["--actions", "new=1", "--columns", "action=status"]] {
-        assert_refused(marked, flags, "line 3: \"1\" under \"is_cancelled\"");
-    }
-    let coded = "symbol,price,qty,OrdStatus,ExecTransType\nTIN,1,2,1,0\nTIN,3,4,1,1\n";
-    assert_refused(coded, &["--actions", "new=0,new=1"], "name the column");
-    assert_refused(coded, &["--actions", "new=0", "--columns", "action=ExecTransType"], "line 3: the action");
 }

@@ -49,16 +49,21 @@ fn a_file_that_was_extended_and_moved_is_continued_and_not_repeated() {
 #[test]
 fn a_stream_s_rows_are_known_however_they_are_saved_or_given() {
     let network = Network::start(0);
-    let args = ["--stream", "day", "--resume", "--acks", "acks"];
+    let args = ["--stream", "day", "--resume", "--acks", "acks", "--ignore=id"];
     let resume = |file| publish(&network, &[&args[..], &[file]].concat());
     write(&network, "saved.csv", "id;symbol;price;qty\r\nT-1;TIN;25000,0;1\r\nT-2;TIN;0,5;1\r\n");
     write(&network, "noon.csv", "id,symbol,price,qty\nT-1,TIN,25000,1\n");
-    pipe(&network, &["--stream", "day"], "id,symbol,price,qty\nT-1,TIN,25000,1\nT-2,TIN,0.5,1\n").succeeds();
+    pipe(
+        &network,
+        &["--stream", "day", "--ignore=id"],
+        "id,symbol,price,qty\nT-1,TIN,25000,1\nT-2,TIN,0.5,1\n",
+    )
+    .succeeds();
     resume("noon.csv").refuses("but 2 were published before");
     assert!(!network.dir().join("acks").exists());
 
     let mut redirected =
-        command(network.dir(), &["publish", "--to", "publisher.toml", "--stream", "day", "-"]);
+        command(network.dir(), &["publish", "--to", "publisher.toml", "--stream", "day", "--ignore=id", "-"]);
     redirected.stdin(fs::File::open(network.dir().join("saved.csv")).unwrap());
     assert_eq!(redirected.output().unwrap().status.code(), Some(2));
     resume("saved.csv").succeeds();

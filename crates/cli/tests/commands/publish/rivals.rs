@@ -26,16 +26,15 @@ fn a_resumed_run_takes_the_stream_over_only_once_it_has_shown_its_rows() {
 #[test]
 fn rows_that_the_earlier_run_adds_during_the_comparison_are_compared_too() {
     let network = Network::start(0);
-    let noted = |rows| csv(rows).replace('\n', ",note\n");
     write(&network, "acks", "");
     let mut live = pipe(&network, &["--stream", "day", "--acks", "acks"], &csv(0..2));
     wait_until("its rows are acknowledged", || seqs(&network, "acks").len() == 2);
     // More blank lines than a pipe and its reader hold, so the run is comparing once they are written.
-    let mut next = pipe(&network, &["--stream", "day", "--resume", "--acks", "next"], &noted(0..1));
+    let mut next = pipe(&network, &["--stream", "day", "--resume", "--acks", "next"], &csv(0..1));
     next.write(&(" ".repeat(30_000) + "\n").repeat(10));
     live.write(&csv(2..5)[csv(0..0).len()..]);
     live.succeeds();
-    next.write(&noted(1..7)[noted(0..0).len()..]);
+    next.write(&csv(1..7)[csv(0..0).len()..]);
     next.succeeds();
     assert_eq!(seqs(&network, "next"), Vec::from_iter(1..=7));
 }

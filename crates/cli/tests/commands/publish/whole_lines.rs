@@ -38,7 +38,10 @@ fn a_growing_file_s_rows_count_although_its_last_quote_is_still_open() {
     let run = |end: &str| {
         fs::write(dir.path().join("day.csv"), format!("symbol,price,qty,note\nTIN,1,2,\nTIN,1,3,{end}"))
             .unwrap();
-        tickproof(dir.path(), &["publish", "--dry-run", "--stream", "day", "--resume", "day.csv"])
+        tickproof(
+            dir.path(),
+            &["publish", "--dry-run", "--stream=day", "--resume", "--ignore=note", "day.csv"],
+        )
     };
     let growing = run("\"first line\nsec").ends_with(3);
     assert!(growing.stdout().ends_with("\nTIN,1,2,,\n") && growing.stderr().contains("line 3 "));
