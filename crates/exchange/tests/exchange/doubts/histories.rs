@@ -9,7 +9,7 @@ use tickproof_feed::inspect;
 use tickproof_feed::wire::Lack;
 use tickproof_forest::{FileId, Kind, PAGE_EPOCHS};
 
-use crate::cluster::{Cluster, PATIENCE, QUIET, eventually, fresh_addresses};
+use crate::cluster::{Cluster, QUIET, eventually, fresh_addresses};
 use crate::fronted::Fronted;
 use crate::relay::{Relay, stuck_relay};
 use crate::restores::{copy, put_back, start_all};
@@ -286,9 +286,9 @@ fn restore_beside_a_member_that_was_given_up(has_short_relay: bool) {
     let recovered = cluster.recovered().unwrap();
     assert_eq!((recovered.serial, recovered.trades, recovered.gap.len()), (2048, 8, 0));
     assert!(ALL.iter().any(|id| cluster.history(*id).contains_key(&FileId { kind: Kind::Trades, page })));
-    let mut again = cluster.stream("kept");
-    again.send(3);
-    assert!(again.next(PATIENCE).unwrap().unwrap_err().contains("the first row equals trade 6"));
+    let resume = tickproof_publisher::Start::Resume { first_unseen_row: u64::MAX };
+    let next_row = |name| cluster.open(&cluster.publisher_file(), name, resume).publisher.next_row();
+    assert_eq!(["kept", "given up"].map(next_row), [4, 1]);
     cluster.finish(8);
 }
 
