@@ -1,11 +1,8 @@
-"""A dead member is being replaced, and the other three nodes crash and come back with their disks.
-
-In the control the replacement has finished first.
-"""
+"""A dead member is being replaced, and the other three nodes crash and come back with their disks."""
 
 import time
 
-from audit.scenes.rig import CONTROL, PROGRAM, Rig, main, need, say, until
+from audit.scenes.rig import PROGRAM, Rig, main, need, say, until
 
 
 def scene():
@@ -19,7 +16,7 @@ def scene():
         need(until(lambda: rig.now_epoch() % 32 == 3, 5, 0.01), "a page's start")
         argv = [PROGRAM, "members", "replace", "--operator", rig.operator, dead.name, new.name]
         replace = rig.spawn(argv, rig.dir / "replace.log")
-        replace.wait(60) if CONTROL else time.sleep(1)
+        time.sleep(1)
         replace.kill()
         [node.kill() for node in rig.members]
         [node.start() for node in rig.members]

@@ -1,11 +1,8 @@
-"""One member of three is down, and the other two are both stopped with SIGTERM, and then started.
-
-The control restarts them one at a time.
-"""
+"""One member of three is down, and the other two are both stopped with SIGTERM, and then started."""
 
 import signal
 
-from audit.scenes.rig import CONTROL, Rig, main, need, say, until
+from audit.scenes.rig import Rig, main, need, say, until
 
 
 def scene():
@@ -14,10 +11,9 @@ def scene():
         down, *survivors = rig.members
         down.kill()
         rig.publish(["b"])
-        for together in [[node] for node in survivors] if CONTROL else [survivors]:
-            need(until(lambda: all(node.ready() for node in survivors), 20), "two working members")
-            [node.kill(signal.SIGTERM) for node in together]
-            [node.start() for node in together]
+        need(until(lambda: all(node.ready() for node in survivors), 20), "two working members")
+        [node.kill(signal.SIGTERM) for node in survivors]
+        [node.start() for node in survivors]
         done = rig.run("publish", "--to", rig.publisher, "--stream", "last", rig.csv("c.csv", ["c"]), timeout=15)
         say("publish exits", done.returncode, [node.http("/readyz") for node in survivors])
         if done.returncode != 0:

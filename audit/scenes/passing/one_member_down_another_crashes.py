@@ -1,12 +1,8 @@
-"""One member of three is down, and another is killed and started again at once, with its disk intact.
+"""One member of three is down, and another is killed and started again at once, with its disk intact."""
 
-The control stops the second with SIGTERM.
-"""
-
-import signal
 import time
 
-from audit.scenes.rig import CONTROL, Rig, main, say
+from audit.scenes.rig import Rig, main, say
 
 
 def scene():
@@ -16,7 +12,7 @@ def scene():
         down.kill()
         rig.publish(["b"])
         time.sleep(2)
-        crashed.kill(signal.SIGTERM if CONTROL else signal.SIGKILL)
+        crashed.kill()
         crashed.start()
         done = rig.run("publish", "--to", rig.publisher, "--stream", "last", rig.csv("c.csv", ["c"]), timeout=30)
         say("publish exits", done.returncode, "; the restarted member says:", crashed.http("/readyz"))
