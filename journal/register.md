@@ -48,11 +48,34 @@ Snapshots cost no state at all, since the latest possible snapshot is the worst.
 | The register's link | Its own, which reaches the register's thread only after a genuine offer | The feed's calls, which run at low priority and share their allowance with every stranger |
 | When to mark | After the `Seal` is committed | When it is proposed. That would hide one more commit, but a mark could then name an entry that intact disks lose |
 
+## What it costs
+
+These are milliseconds from an epoch's end to its head, from `bench workloads/small-market.toml --subscribers 20 --witnesses 3` with `--rate` and `--witness-round-trip`, in three alternating runs of 20 s.
+Both builds are 4f5e0d29 in the dev profile, and the first has the marking and the wait taken out. All nodes shared four cores and one disk, on a machine with a load of 60 to 160. The time that the host withheld was not recorded.
+
+| Trades a second | Round trip | Without: p50 | p99 | With the register: p50 | p99 |
+|---|---|---|---|---|---|
+| 4,000 | 0 | 7.8, 6.9, 7.2 | 15.8, 12.9, 15.5 | 11.4, 8.9, 8.4 | 134, 17.3, 17.1 |
+| 4,000 | 10 | 6.9, 6.4, 7.1 | 18.2, 12.3, 14.7 | 14.9, 16.0, 16.5 | 24.0, 26.4, 21.7 |
+| 4,000 | 10, and one witness syncs in 160 | | | 15.7, 16.2, 15.2 | 24.5, 23.4, 20.7 |
+| 4,000 | 30 | | | 36.6, 37.1, 37.0 | 45.1, 59.8, 44.0 |
+| 150,000 | 10 | 21.2, 21.1, 22.1 | 38.7, 37.5, 40.3 | 24.2, 24.7, 25.2 | 37.9, 38.8, 45.5 |
+
+One slow witness costs nothing. The aim was at most 3 ms more at p99, with witnesses 10 ms away. A busy feed met it in two runs of three, and missed by 2.2 ms in the third.
+A quiet feed misses it by 3 to 11 ms, and must: the mark cannot leave before the epoch has ended, and there is no build to hide it. The cause of the run with 134 ms was not found.
+Release builds at the full rate, against 0.5.0 itself, are still to be compared.
+
 ## Wrong guesses
 
 - Fencing the marks seemed enough for a recovery. But an epoch that was marked before the fence can still be signed and synced after the recovery has read the witnesses, and be acknowledged. So a closed witness also confirms nothing of that timeline.
 - The check on applied entries was first meant for the log's truncation. openraft never gets there: it takes any entry at or below its commit index for a match. The check is now on the leader's requests.
+- A leader that had been shown a rollback asked anew every half second. If only one witness held the other history's mark, it signed an epoch whenever the other two answered first. That was safe and useless, so the proof now stands for the rest of the term.
 - Marks of earlier timelines were first ignored by the key's timeline. But the 1,024th rotation changes that without a recovery, so the log keeps the timeline of its last recovery.
+
+## What is weaker
+
+Proven runs began a stint whenever most members had restarted, even under a leader that ran on. The clocks' watch began one after an absence of 1 s.
+The register stops both rollbacks outright, unless a witness goes back too. In that case a stint now begins only if the leader has restarted or the feed has stood still for 5 s.
 
 ## Tests
 
