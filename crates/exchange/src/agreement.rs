@@ -4,10 +4,9 @@
 //! agreeing on all before it. A member's word binds it to nothing, and is gone when it restarts: only the log decides
 //! what is signed. Asking a majority first keeps out of the log a head that sound nodes could not build.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -114,14 +113,16 @@ pub(crate) struct Agreement {
     changed: Notify,
     /// The epoch that was open when this node had caught up.
     caught_up: OnceLock<Epoch>,
-    current: AtomicBool,
+    current: watch::Sender<bool>,
+    /// The other members that have reported on a connection which has not failed since.
+    linked: Mutex<BTreeSet<NodeId>>,
     witnesses: watch::Sender<Witnesses>,
     pub(crate) doubt: Doubt,
 }
 
 impl Agreement {
     pub(crate) fn new(id: NodeId, members: watch::Receiver<Members>) -> Self {
-        let (own, others, round, changed, caught_up, current) = Default::default();
+        let (own, others, round, changed, caught_up, current, linked) = Default::default();
         Self {
             id,
             doubt: Doubt::new(id, members.clone()),
@@ -132,6 +133,7 @@ impl Agreement {
             changed,
             caught_up,
             current,
+            linked,
             witnesses: Default::default(),
         }
     }
@@ -189,12 +191,28 @@ impl Agreement {
     /// Whether this node's log is known not to be an old copy that all members share. Until then, members who agree
     /// may all be replaying what was once signed otherwise, so it records nothing as leader.
     pub(crate) fn is_current(&self) -> bool {
-        self.current.load(Ordering::SeqCst) && !self.doubt.blocks()
+        *self.current.borrow() && !self.doubt.blocks()
     }
 
     /// The relays have been heard by this node as leader, or have to be.
     pub(crate) fn set_current(&self, is_current: bool) {
-        self.current.store(is_current, Ordering::SeqCst);
+        self.current.send_replace(is_current);
+    }
+
+    pub(crate) async fn until_not_current(&self) {
+        self.current.subscribe().wait_for(|is_current| !is_current).await.ok();
+    }
+
+    fn has_majority(&self) -> bool {
+        let (members, linked) = (self.members.borrow(), self.linked.lock());
+        members.is_majority(|id| id == self.id || linked.contains(&id))
+    }
+
+    /// A majority that is out of touch may go on without this node, and then be rolled back.
+    fn note_silence(&self, member: NodeId) {
+        if self.linked.lock().remove(&member) && !self.has_majority() {
+            self.set_current(false);
+        }
     }
 
     /// All that was logged before this node started has been applied, and has left this epoch `open`.
@@ -206,7 +224,10 @@ impl Agreement {
     /// The log has recorded the head of `epoch`. If that was closed in this run, the witnesses have accepted this log since.
     pub(crate) fn note_record(&self, epoch: Epoch) {
         self.doubt.note_taking_back(0);
-        if self.caught_up.get().is_some_and(|open| *open <= epoch) && !self.doubt.blocks() {
+        if self.caught_up.get().is_some_and(|open| *open <= epoch)
+            && !self.doubt.blocks()
+            && self.has_majority()
+        {
             self.set_current(true);
         }
     }
@@ -274,12 +295,14 @@ impl Agreement {
     /// Takes the other members' reports for ever.
     pub(crate) async fn listen(&self, dialer: &Dialer) {
         let keep_listening = |mut peer: Peer| async move {
+            let member = peer.id;
             loop {
                 let round = self.round.subscribe();
                 let (mut next_round, listening) = (round.clone(), self.listen_to(&mut peer, &round));
                 tokio::select! {
                     _ = next_round.changed() => {}
                     ended = listening => if ended.is_err() {
+                        self.note_silence(member);
                         sleep(REDIAL).await;
                     },
                 }
@@ -296,6 +319,7 @@ impl Agreement {
         loop {
             let news: Heads = timeout(SILENCE, link.incoming.receive()).await??;
             self.doubt.note_report(peer.id, Some(news.since).filter(|since| *since != Heads::IN_DOUBT.since));
+            self.linked.lock().insert(peer.id);
             let mut others = self.others.lock();
             if round.has_changed().unwrap_or(true) {
                 return Ok(());

@@ -1,7 +1,7 @@
 //! The leader's guard over the one history: it records the heads that may be signed, and compares them with the relays'.
 //!
 //! Members that were all restored from copies agree with each other, and only relays hold proof of what came after.
-//! So a leader that has not seen the feed move since its start, or whose members are in [doubt](crate::recovery::doubt), hears
+//! So a leader that has not seen the feed move since it started or lost touch with most members, or whose members are in [doubt](crate::recovery::doubt), hears
 //! them before anything is signed, and takes back what its log lacks.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -75,6 +75,7 @@ async fn lead<T>(node: &Recovery, clock: &Clock, door: &watch::Sender<Result<T, 
             node.agreement.set_current(false);
             Ok(())
         }
+        () = node.agreement.until_not_current() => Ok(()),
     }
 }
 

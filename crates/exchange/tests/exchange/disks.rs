@@ -250,11 +250,11 @@ fn a_node_that_stopped_cleanly_returns_although_a_minority_is_dead() {
 
 #[test]
 #[ignore = "long"]
-fn the_position_of_a_clean_stop_serves_one_start_and_covers_an_older_disk() {
+fn a_member_that_stops_cleanly_and_returns_with_an_older_disk_loses_nothing() {
     let mut cluster = Cluster::start(3);
     let mut stream = cluster.stream("a");
     let restore = back_up(&mut cluster, 1);
-    // The trades are on 0 and 1 alone. 1 stops cleanly with 2 as its only witness, and returns without them.
+    // The trades are on 0 and 1 alone. 1 stops cleanly, and returns without them.
     cluster.isolate(&[2]);
     stream.publish(5);
     cluster.kill(&[0]);
@@ -266,15 +266,15 @@ fn the_position_of_a_clean_stop_serves_one_start_and_covers_an_older_disk() {
     *cluster.machines[&2].disk.lock() = Disk::Working;
     cluster.restart(1);
     // It either waits for the trades, or has them from 2, to which it was still sending. The judge says which.
-    let has_floor = |status: NodeStatus| status.waiting.is_none_or(|why| why.starts_with("catching up"));
-    eventually("it has a floor", || has_floor(cluster.status(1)).then_some(()));
-    std::thread::sleep(QUIET);
-    cluster.judge.lock().check();
-
-    // The position has been used, so after a crash it waits as ever.
-    cluster.kill(&[1]);
-    cluster.restart(1);
-    cluster.wait_for_reason(1, "no answer from exchange-0,");
+    let has_decided =
+        |status: NodeStatus| status.waiting.is_none_or(|why| why.contains("witnesses have recorded"));
+    for _ in 0..2 {
+        eventually("it goes on or waits", || has_decided(cluster.status(1)).then_some(()));
+        std::thread::sleep(QUIET);
+        cluster.judge.lock().check();
+        cluster.kill(&[1]);
+        cluster.restart(1);
+    }
     cluster.restart(0);
     assert_eq!(stream.publish(5).first_seq, 6);
     cluster.finish(10);

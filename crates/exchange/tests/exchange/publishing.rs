@@ -242,6 +242,7 @@ fn a_publishers_certificate_neither_replicates_nor_operates() {
 fn a_publisher_that_gives_up_says_what_each_node_waits_for() {
     let mut cluster = Cluster::start(3);
     cluster.kill(&[0, 1]);
+    cluster.stop_witnesses();
     cluster.restart(1);
     cluster.wait_for_reason(1, "no answer");
     cluster.wait_for_reason(2, "");

@@ -31,6 +31,21 @@ fn two_witnesses_down_stop_acknowledgements_and_every_member_names_them() {
 }
 
 #[test]
+#[ignore = "long"]
+fn a_leader_that_hears_no_witness_hands_over_to_the_one_member_that_does() {
+    let mut topology = topology(3, 3);
+    topology.exchange[..2].iter_mut().for_each(|node| node.feed_listen = Some(fresh_addresses().feed));
+    let mut cluster = Cluster::new(&topology);
+    (0..2).for_each(|id| cluster.restart(id));
+    let is_stalled = |id| Some(cluster.status(id)).filter(|it| it.leading && it.is_stalled);
+    let leader = eventually("a deaf member leads", || (0..2).find_map(is_stalled)).id;
+    cluster.restart(2);
+    eventually("the third has caught up", || cluster.status(2).serving.then_some(()));
+    cluster.stream("a").publish(5);
+    assert!(cluster.status(2).leading && cluster.status(leader).is_stalled);
+}
+
+#[test]
 fn no_start_waits_for_a_listed_relay() {
     let relays = (0..3).map(|_| fresh_addresses().address).collect();
     let mut cluster = Cluster::new(&Topology { relays, ..topology(1, 3) });

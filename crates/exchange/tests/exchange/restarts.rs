@@ -2,7 +2,7 @@
 
 use tickproof_exchange::{NodeId, RecoverOptions};
 
-use crate::cluster::{Cluster, copy_folder};
+use crate::cluster::{Cluster, copy_folder, eventually};
 
 /// The leader, a follower, and a member that has died since the first five of ten trades.
 fn with_one_down() -> (Cluster, [NodeId; 3]) {
@@ -152,4 +152,20 @@ fn the_member_whose_log_set_the_others_floors_may_die_before_it_leads() {
     cluster.kill(&[longest]);
     stream.ack();
     cluster.finish(10);
+}
+
+/// The stint tells subscribers, should the others and a witness have gone on meanwhile and been rolled back.
+#[test]
+#[ignore = "long"]
+fn a_leader_that_has_kept_running_begins_a_stint_when_the_others_return() {
+    let mut cluster = Cluster::start(3);
+    let [_, a, b] = cluster.roles();
+    cluster.stream("a").publish(1);
+    let signed = cluster.judge.lock().heads.len() as u64;
+    cluster.kill(&[a, b]);
+    [a, b].into_iter().for_each(|id| cluster.restart(id));
+    let ack = cluster.stream("b").publish(1);
+    cluster.judge.lock().wanted = Some((ack.epoch + 50, None));
+    let view = eventually("it is signed", || cluster.judge.lock().wanted.clone()?.1);
+    assert!(view.tip().stint().first().0 >= signed, "{signed}: {:?}", view.lineage());
 }

@@ -181,3 +181,22 @@ fn a_stored_exchange_node_starts_with_every_acknowledged_trade_under_the_same_he
         runtime.block_on(reopen(dir.path()));
     }
 }
+
+#[tokio::test]
+async fn a_stored_node_without_witnesses_says_how_to_add_them_and_writes_nothing() {
+    let dir = tempfile::tempdir().unwrap();
+    copy_folder(&stored("v2/exchange", |_| {}), dir.path());
+    let (config, raft) = (dir.path().join("node.toml"), dir.path().join("data/raft"));
+    let changes = || {
+        let entries = [&raft, raft.parent().unwrap()].map(|it| fs::read_dir(it).unwrap().map(Result::unwrap));
+        Vec::from_iter(
+            entries.into_iter().flatten().map(|it| (it.path(), it.metadata().unwrap().modified().unwrap())),
+        )
+    };
+    let before = changes();
+    let refusal = Node::start(NodeFile::load(&config).unwrap(), Options::default()).await.err().unwrap();
+    assert!(refusal.to_string().contains("relays issue --own"), "{refusal}");
+    assert_eq!(changes(), before);
+    NodeFile::supply_witnesses(&config, &["127.0.0.1:1".into()]).unwrap();
+    assert_eq!(NodeFile::load(&config).unwrap().first_witnesses().unwrap().to_string(), "127.0.0.1:1");
+}

@@ -133,6 +133,7 @@ fn no_other_relay_at_its_address_answers_for_a_witness() {
     cluster.witnesses[1].stop();
     let stranger = stale_relay(&cluster, &cluster.witnesses[1].address);
     cluster.kill(&ALL);
+    cluster.witnesses[2].stop();
     start_all(&mut cluster);
     assert_held_by(&cluster, 1);
     drop(stranger);
