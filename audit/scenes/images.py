@@ -2,6 +2,7 @@
 
 import shutil
 
+from audit.processes import AuditError
 from audit.scenes.rig import Member, Relay, Rig, need, until
 
 
@@ -32,5 +33,6 @@ def roll_back(rig: Rig, member: Member, erased: list[Relay]) -> None:
 
 def waits_for(member: Member, relay: str) -> bool:
     """Whether a member that has just started names that relay as what it waits for, and does not become ready."""
-    need(until(lambda: member.ready() or relay in member.http("/readyz")[1], 60), "a decision")
+    if not until(lambda: member.ready() or relay in member.http("/readyz")[1], 60):
+        raise AuditError(f"the member neither signs nor names {relay}: {member.http('/readyz')}")
     return not until(member.ready, 5)

@@ -21,7 +21,8 @@ def scene():
                 relay.wipe(), relay.start()
         else:
             until(member.ready, 20)
-        if not waits_for(member, knowing.address) and rig.publish(["later"])[0]["seq"] == ack["seq"]:
+        named = knowing if CONTROL else others[0]
+        if not waits_for(member, named.address) and rig.publish(["later"])[0]["seq"] == ack["seq"]:
             return "an acknowledged trade's number went to another"
 
 
