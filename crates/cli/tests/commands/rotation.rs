@@ -91,6 +91,20 @@ fn an_output_that_is_the_cursor_the_recording_or_no_file_is_refused() {
 }
 
 #[test]
+fn without_a_cursor_a_torn_line_spoils_no_later_result() {
+    let network = Network::start(1);
+    let (desk, torn) = (Desk::new(&network), r#"{"event":"res"#);
+    fs::write(desk.path("out"), torn).unwrap();
+    for _ in 0..2 {
+        let args = ["watch", "--feed=feed.toml", "--json", "--output=out", "--count=1", COUNT];
+        tickproof(desk.dir.path(), &args).succeeds();
+    }
+    let text = desk.text("out");
+    assert_eq!(text.lines().next(), Some(torn));
+    text.lines().skip(1).for_each(|line| _ = serde_json::from_str::<Value>(line).expect(line));
+}
+
+#[test]
 fn a_truncation_stops_this_run_and_the_next_whatever_copy_lies_beside_it() {
     let network = Network::start(1);
     for flags in [&[][..], &["--output=out"]] {

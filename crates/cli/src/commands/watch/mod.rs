@@ -255,6 +255,7 @@ impl Watch {
                 display.finish(number);
             }
         }
+        output.iter().try_for_each(OwnedOutput::end_torn_line)?;
         let owed = vec![args.count.map_or(u64::MAX, NonZeroU64::get); args.queries.len()];
         let placed =
             (0..).zip(cursor.next_epochs()).find_map(|(query, first)| Some((QueryId(query), first?)));

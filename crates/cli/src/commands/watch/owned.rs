@@ -1,7 +1,8 @@
 //! The file of `--output`, which takes the place of standard output and is opened again at each SIGHUP.
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Write};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -33,6 +34,14 @@ impl OwnedOutput {
 
     pub fn reopen(&mut self) -> Result<()> {
         self.redirect().with_context(|| format!("cannot open {} again", self.path.display()))
+    }
+
+    /// Keeps a line that a crash or a full disk has torn from spoiling the next result. A cursor sees to that itself.
+    pub fn end_torn_line(&self) -> io::Result<()> {
+        let Some(mut file) = self.lock.as_ref().map(Lock::held) else { return Ok(()) };
+        let mut last = *b"\n";
+        file.read_at(&mut last, file.metadata()?.len().saturating_sub(1))?;
+        if last == *b"\n" { Ok(()) } else { file.write_all(b"\n") }
     }
 
     fn redirect(&mut self) -> io::Result<()> {
