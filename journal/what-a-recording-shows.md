@@ -11,6 +11,13 @@ The comparison runs only when the result's key or stint changes, or the file sho
 
 Lost results that come last for their query still fail the file, since Python and JavaScript attach a rewrite to the result that follows it.
 
+**Two cases that this missed.** Recordings of real processes were joined in every order, across restarts, rollbacks and recoveries, and the output of `verify` was applied as a reader would.
+
+- If the lost history had a restart of its own, no hash linked the two stints, and nothing was told. No link is needed: a history has no epoch of an earlier stint from the first epoch of a later stint on. That now gives `rewritten` with no epoch.
+- Lost results that followed their replacements passed unless one epoch had two results in one timeline. The same rule, or a recovery's delegation, now fails the file.
+
+An unrelated run that began after a further restart names only its own stint, which starts after the lost results. That looks like two plain restarts, and passes.
+
 ## Missing stamps
 
 `verify --stamps` takes them from a recording of today's client that resumed at the break, so no new message was needed. It needs a relay or archive that still has that epoch.

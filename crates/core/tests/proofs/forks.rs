@@ -327,6 +327,37 @@ fn a_recording_tells_of_a_branch_itself_just_if_it_has_results_beyond_it() {
     }
 }
 
+fn recorded(world: &World, first: u64, last: u64) -> Vec<u8> {
+    let mut follower = Follower::new(COUNT, first);
+    follower.follow(world, last, || last);
+    follower.user.verifier.take_recording()
+}
+
+#[test]
+fn a_recording_fails_if_results_follow_those_that_replaced_them() {
+    for fork in [Fork::simple(&[]), Fork::simple(&[(Timeline::SERIALS, 40)])] {
+        let verify = |first, last| {
+            let joined = [recorded(&fork.kept, first, 80), recorded(&fork.lost, 30, last)].concat();
+            replay(random::feed(), 0, &joined).1.map(drop)
+        };
+        assert_eq!(verify(40, 39), Ok(()));
+        assert_eq!(verify(41, 40), Err(RecordingError::Replaced(COUNT.into())));
+        assert!(verify(30, 49).is_err());
+    }
+}
+
+#[test]
+fn a_recording_tells_of_a_loss_although_no_hash_links_the_lost_stint() {
+    let [lost, kept] = [&[40..42, 45..47][..], std::slice::from_ref(&(40..70))]
+        .map(|stops| World::signed_by(random::feed(), &[], 130, 0, &[(1, 0)], stops));
+    let (lost, kept) = (recorded(&lost, 50, 60), recorded(&kept, 61, 80));
+    assert_eq!(rewrites(&[&lost, &kept]), [(None, 61)]);
+    assert_eq!(
+        replay(random::feed(), 0, &[kept, lost].concat()).1,
+        Err(RecordingError::Replaced(COUNT.into()))
+    );
+}
+
 #[test]
 fn a_recording_goes_on_past_an_epoch_that_was_signed_twice_and_fails_only_if_lost_results_come_last() {
     let fork = Fork::simple(&[]);

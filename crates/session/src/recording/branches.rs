@@ -125,6 +125,18 @@ impl Branches {
         Some(stops.map(Stint::first).fold(self.unrecovered(earlier, later), Epoch::min))
     }
 
+    /// Whether the history of a `later` result is shown to lack an `earlier` one that depends on the epochs before `end`.
+    /// That needs no link, since a history has no epoch of an earlier stint from the first of a later stint on.
+    pub fn has_replaced(&self, earlier: HistoryMark, end: Epoch, later: HistoryMark) -> bool {
+        let (ours, theirs) = (earlier.generation().1, self.lineage(later.stint().unwrap_or_default()));
+        let recoveries = earlier.timeline().0 + 1..=later.timeline().0;
+        theirs.iter().any(|stint| stint.resumed() > ours && stint.first() < end)
+            || self
+                .timelines
+                .iter()
+                .any(|(timeline, branch)| recoveries.contains(&timeline.0) && *branch < end)
+    }
+
     /// The first epoch that a recovery between an `earlier` and a `later` result may have given up.
     pub fn unrecovered(&self, earlier: HistoryMark, later: HistoryMark) -> Epoch {
         let recoveries = (earlier.timeline().0..later.timeline().0)

@@ -41,6 +41,9 @@ pub enum RecordingError {
     /// It proves two different things of one epoch.
     #[error("the exchange signed two histories, which differ by epoch {0}")]
     Fork(Epoch),
+    /// Results of this query come after those of a history that has replaced them.
+    #[error("it ends with results that the exchange has given up, so join the older recording first: {0}")]
+    Replaced(String),
     /// Every proof holds, but some under a key that the operator has retired.
     #[error("every proof holds, but under signing key {0}, which has been retired and may have been stolen")]
     Retired(u32),

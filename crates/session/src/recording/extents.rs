@@ -178,8 +178,9 @@ impl Extents {
             let across = branches.shared(era.mark, mark).unwrap_or(branches.unrecovered(era.mark, mark));
             let from =
                 self.rolled_back_from(era, end, branches).into_iter().chain((across < end).then_some(across));
+            let from = from.min().or(branches.has_replaced(era.mark, end, mark).then_some(Epoch(0)));
             // Under `AS OF`, a branch after a result's window undoes it too.
-            from.min().map(|from| if from < *as_of { from.min(era.first) } else { from })
+            from.map(|from| if from < *as_of { from.min(era.first) } else { from })
         };
         let from = eras.range(..mark.era()).filter_map(|(_, era)| lost_from(era)).min()?;
         Some(Rewrite { from: (from > Epoch(0)).then_some(from) })
@@ -236,6 +237,9 @@ impl Extents {
         if let Some(fork) = branches.forks.values().min().filter(|_| self.mixes_histories(branches)) {
             return Err(RecordingError::Fork(*fork));
         }
+        if let Some(stale) = self.queries.iter().find(|it| it.has_replaced_results(branches)) {
+            return Err(RecordingError::Replaced(stale.query.text.clone()));
+        }
         if !self.has_runs
             && let Some(mixed) = self.queries.iter().find(|it| it.parts.as_ref().is_some_and(Parts::has_all))
         {
@@ -264,6 +268,15 @@ impl Results {
         for (_, era) in self.eras.range_mut(..mark.era()) {
             (era.last, era.told) = (era.last.min(Epoch(from.0 - 1)), era.told.min(from));
         }
+    }
+
+    /// Whether a reader is left with results that its others have replaced. Parts are only released from one history.
+    fn has_replaced_results(&self, branches: &Branches) -> bool {
+        let is_replaced = |(at, era): (_, &Era)| {
+            let (mut later, end) = (self.eras.range(at..).skip(1), era.last.next().max(self.as_of));
+            later.any(|(_, later)| branches.has_replaced(era.mark, end, later.mark))
+        };
+        !self.query.has_parts() && self.eras.iter().map(|(at, era)| (*at, era)).any(is_replaced)
     }
 
     fn extend_era(&mut self, epoch: Epoch, mark: HistoryMark) {
