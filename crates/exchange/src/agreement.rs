@@ -111,8 +111,9 @@ pub(crate) struct Agreement {
     /// Changes, while `others` is locked, whenever those are to be asked anew.
     round: watch::Sender<()>,
     changed: Notify,
-    /// The epoch that was open when this node had caught up.
-    caught_up: OnceLock<Epoch>,
+    caught_up: OnceLock<()>,
+    /// The epoch that was open at the first record since this node had caught up, or since most members were last out of touch.
+    moved_on: Mutex<Option<Epoch>>,
     current: watch::Sender<bool>,
     /// The other members that have reported on a connection which has not failed since.
     linked: Mutex<BTreeSet<NodeId>>,
@@ -122,7 +123,7 @@ pub(crate) struct Agreement {
 
 impl Agreement {
     pub(crate) fn new(id: NodeId, members: watch::Receiver<Members>) -> Self {
-        let (own, others, round, changed, caught_up, current, linked) = Default::default();
+        let (own, others, round, changed, caught_up, moved_on, current, linked) = Default::default();
         Self {
             id,
             doubt: Doubt::new(id, members.clone()),
@@ -132,6 +133,7 @@ impl Agreement {
             round,
             changed,
             caught_up,
+            moved_on,
             current,
             linked,
             witnesses: Default::default(),
@@ -211,22 +213,25 @@ impl Agreement {
     /// A majority that is out of touch may go on without this node, and then be rolled back.
     fn note_silence(&self, member: NodeId) {
         if self.linked.lock().remove(&member) && !self.has_majority() {
+            self.moved_on.lock().take();
             self.set_current(false);
         }
     }
 
-    /// All that was logged before this node started has been applied, and has left this epoch `open`.
-    pub(crate) fn declare_caught_up(&self, open: Epoch) {
-        self.caught_up.get_or_init(|| open);
+    /// All that was logged before this node started has been applied.
+    pub(crate) fn declare_caught_up(&self) {
+        self.caught_up.get_or_init(|| ());
         self.ask_anew();
     }
 
-    /// The log has recorded the head of `epoch`. If that was closed in this run, the witnesses have accepted this log since.
-    pub(crate) fn note_record(&self, epoch: Epoch) {
+    /// The log has recorded the head of `epoch`, while `open` was open. That entry may have been pending through a stop, so only
+    /// the record of an epoch that was closed later shows that the feed has moved since.
+    pub(crate) fn note_record(&self, epoch: Epoch, open: Epoch) {
         self.doubt.note_taking_back(0);
-        if self.caught_up.get().is_some_and(|open| *open <= epoch)
-            && !self.doubt.blocks()
+        if self.caught_up.get().is_some()
             && self.has_majority()
+            && *self.moved_on.lock().get_or_insert(open) <= epoch
+            && !self.doubt.blocks()
         {
             self.set_current(true);
         }

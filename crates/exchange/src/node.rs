@@ -191,8 +191,7 @@ impl Node {
             (shared.clone(), addresses.feed_listen.as_ref().unwrap_or(&addresses.feed).clone());
         work.spawn(halt.clone().on_error(async move {
             node.consensus.caught_up().await;
-            let open = node.ledger.lock().open.epoch;
-            node.agreement.declare_caught_up(open);
+            node.agreement.declare_caught_up();
             node.outlet.listen(&feed_listen)?;
             tokio::join!(
                 sequencer::run(&node),

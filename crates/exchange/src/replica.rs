@@ -309,7 +309,7 @@ impl Replica {
         if epoch >= ledger.recorded.end {
             (ledger.recorded.end, ledger.recorded.head) = (epoch.next(), head);
         }
-        self.agreement.note_record(epoch);
+        self.agreement.note_record(epoch, ledger.open.epoch);
         Ok(Outcome::Done)
     }
 
