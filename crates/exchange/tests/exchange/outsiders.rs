@@ -225,14 +225,14 @@ fn a_clean_stop_counts_for_nothing_once_no_member_has_its_log() {
     stream.publish(5);
     drop(stream);
     cluster.kill(&[leader]);
-    // It can keep a position, but can save no vote.
+    // It answers, but can save no vote.
     *cluster.machines[&lagging].disk.lock() = Disk::Hangs;
     cluster.heal();
     cluster.stop(moved);
     *cluster.machines[&lagging].disk.lock() = Disk::Working;
     [moved, leader].into_iter().for_each(|id| cluster.wipe(id));
     cluster.restart(moved);
-    cluster.wait_for_reason(moved, "catching up");
+    cluster.wait_for_reason(moved, "the witnesses have recorded entries");
     cluster.runtime.block_on(tickproof_exchange::restore(&cluster.node_file(leader), backup.path())).unwrap();
     cluster.restart(leader);
     eventually("all serve", || (0..3).all(|id| cluster.status(id).serving).then_some(()));

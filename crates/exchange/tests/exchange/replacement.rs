@@ -40,7 +40,7 @@ fn cut_at_membership(cluster: &Cluster, id: NodeId, with: NodeId, without: Optio
 /// what a voter has since forgotten.
 #[test]
 #[ignore = "long"]
-fn a_replaced_leader_is_waited_for_while_it_can_commit_on_a_forgotten_copy() {
+fn a_replaced_leader_that_can_commit_on_a_forgotten_copy_signs_nothing_beside_a_start_from_cold() {
     let mut cluster = Cluster::start(3);
     let (mut operator, mut stream, new) = (cluster.operator(), cluster.stream("a"), 3);
     cluster.runtime.block_on(operator.prepare_member(&fresh_addresses())).unwrap();
@@ -72,7 +72,7 @@ fn a_replaced_leader_is_waited_for_while_it_can_commit_on_a_forgotten_copy() {
             reason = cluster.status(forgetful).waiting.unwrap_or_default();
         }
 
-        // With `late` they are on two of the three voters, as far as `old` knows. The other two must elect nobody.
+        // With `late` they are on two of the three voters, as far as `old` knows. The other two may elect nobody below the fence.
         let committed = cluster.status(old).trades;
         cluster.join_only(&[[old, late], [forgetful, new]]);
         eventually("`late` catches up", || (!cluster.status(late).members.contains_key(&old)).then_some(()));
@@ -80,7 +80,8 @@ fn a_replaced_leader_is_waited_for_while_it_can_commit_on_a_forgotten_copy() {
         assert_eq!(cluster.status(old).trades, committed, "it took trades after its removal");
         thread::sleep(QUIET);
         cluster.judge.lock().check();
-        assert!(reason.starts_with(&format!("no answer from exchange-{old},")), "{reason}");
+        let is_fenced = cluster.status(forgetful).term > 1024;
+        assert!(is_fenced || reason.starts_with(&format!("no answer from exchange-{old},")), "{reason}");
 
         cluster.heal();
         cluster.runtime.block_on(cluster.operator().replace_member(old, new)).unwrap();
