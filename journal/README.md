@@ -47,6 +47,7 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | [exchange-time](exchange-time.md) | Exchange time is the latest that a majority of clocks has reached |
 | [publishing-exactly-once](publishing-exactly-once.md) | A run is named by its trades, and an ambiguous file is refused |
 | [publishing-by-name](publishing-by-name.md) | A name or a hash identifies a run, and rows with two readings are refused |
+| [amending-by-ref](amending-by-ref.md) | The leader finds a trade by its ref, and the amendment is then an ordinary one |
 | [refusing-unread-columns](refusing-unread-columns.md) | A column is read or ignored by name, and no cancel or widened float is guessed |
 | [recovering-by-command](recovering-by-command.md) | A command ends a restore, in a new timeline |
 | [acknowledging-what-is-stored](acknowledging-what-is-stored.md) | An acknowledgement waits until a witness has stored its epoch

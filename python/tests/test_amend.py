@@ -95,3 +95,27 @@ def test_a_cursor_s_columns_are_not_swapped(network: Network, control: Path) -> 
     )
     with closing(sqlite3.connect(":memory:")) as database, pytest.raises(ValueError, match="was_price and"):
         tickproof.amend(control, database.execute(query, (trade.seq, trade.time_ns)))
+
+
+def test_a_trade_is_amended_by_its_ref_and_approximate_time(network: Network, control: Path) -> None:
+    busted, corrected, *_ = network.publish([("AMREF", "5", "1", None, ref) for ref in ("71", "b", "c", "c")])
+    near = pandas.Timestamp(busted.time_ns, tz="UTC") + pandas.Timedelta(seconds=30)
+    frame = pandas.DataFrame({"action": "bust", "symbol": "AMREF", "ref": [71], "time": near})
+    for wrong, cause in [
+        (frame.assign(ref="c"), "row 1: trades .* are both"),
+        (frame.assign(time=near + pandas.Timedelta(seconds=31)), "row 1: .* no trade"),
+        (frame.assign(time=near.tz_localize(None)), "time zone"),
+    ]:
+        with pytest.raises(ValueError, match=cause):
+            tickproof.amend(control, wrong, by_ref=True)
+    (first,) = tickproof.amend(control, frame, by_ref=True)
+    rows = [
+        ("bust", "AMREF", "71", busted.time_ns, None, None, None, None, None),
+        ("correct", "AMREF", "b", near.isoformat(), 5, 1, 6, 1, None),
+    ]
+    acks = [first, *tickproof.amend(control, rows, by_ref=True)]
+    assert [(ack.seq, ack.repeat) for ack in acks] == [
+        (busted.seq, False),
+        (busted.seq, True),
+        (corrected.seq, False),
+    ]

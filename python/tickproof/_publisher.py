@@ -145,9 +145,9 @@ class Publisher:
         """
         return [Ack(*ack) for ack in self._open.flush()]
 
-    def amend(self, rows: Rows, *, ignore: Iterable[str] = ()) -> list[AmendAck]:
+    def amend(self, rows: Rows, *, by_ref: bool = False, ignore: Iterable[str] = ()) -> list[AmendAck]:
         """Busts and corrects trades, as `tickproof.amend` does. Other threads can go on sending meanwhile."""
-        return amend(self._to, rows, ignore=ignore)
+        return amend(self._to, rows, by_ref=by_ref, ignore=ignore)
 
     def close(self) -> None:
         """Flushes and ends the stream. Fails if a resumed stream was given fewer rows than it had."""

@@ -32,6 +32,21 @@ impl View {
         }
     }
 
+    /// An epoch's trades whose symbols and refs are sought, as they were reported.
+    pub fn trades_where(
+        &self,
+        epoch: Epoch,
+        is_sought: impl Fn(&str, &str) -> bool,
+    ) -> Result<Vec<Trade>, Unavailable> {
+        let mut trades = Vec::new();
+        self.epoch(epoch)?.body.each_trade(|kind, symbol, entry| {
+            if is_sought(symbol, entry.reference) {
+                trades.push(entry.trade(kind, symbol.into(), self.feed().start_ns(epoch)));
+            }
+        });
+        Ok(trades)
+    }
+
     /// The first readable epoch that has a trade or follows it, given that `found` does.
     fn first_readable_reaching(&self, seq: u64, mut found: u64) -> u64 {
         let (mut start, mut end) = (0, found);

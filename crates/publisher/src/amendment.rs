@@ -1,7 +1,7 @@
 //! A request to bust or correct one trade.
 
 use tickproof_core::codec::{Encoded, Malformed, Put, Reader};
-use tickproof_core::{MAX_AMENDMENT_ID_BYTES, MAX_SYMBOL_BYTES, Price, Qty, Seq, Trade};
+use tickproof_core::{MAX_AMENDMENT_ID_BYTES, MAX_REFERENCE_BYTES, MAX_SYMBOL_BYTES, Price, Qty, Seq, Trade};
 
 use crate::{Invisible, clean_symbol, quoted};
 
@@ -41,6 +41,12 @@ pub enum AmendmentError {
     /// Its new values are its old ones.
     #[error("the correction changes neither the price nor the qty")]
     NoChange,
+    /// Only a bust by ref can do without them.
+    #[error("it needs both was_price and was_qty, unless it is a bust and has neither")]
+    WithoutOldValues,
+    /// No trade can be found by such a ref.
+    #[error("a ref has 1 to {MAX_REFERENCE_BYTES} bytes")]
+    RefLength,
     /// No trade has such a symbol.
     #[error("a symbol has 1 to {MAX_SYMBOL_BYTES} bytes")]
     SymbolLength,

@@ -19,7 +19,7 @@
 //!
 //! A source that can seek gives [`TradeBatch::set_position`], and starts at [`Publisher::position`].
 //!
-//! [`amend`] busts and corrects trades that are signed.
+//! [`amend`] busts and corrects trades that are signed, and [`find_amendments`] finds them by their refs.
 //!
 //! [`link`], [`protocol`] and [`tls`] are what the exchange shares with its publishers.
 
@@ -27,6 +27,7 @@ mod amend;
 mod amendment;
 mod batch;
 mod beginning;
+mod by_ref;
 mod congestion;
 mod driver;
 mod error;
@@ -52,10 +53,11 @@ mod totals;
 mod trail;
 mod trial;
 
-pub use amend::{AmendError, amend, check_amendments};
+pub use amend::{AmendError, amend, check_amendments, find_amendments};
 pub use amendment::{Amendment, AmendmentError};
 pub use batch::TradeBatch;
 pub use beginning::Beginning;
+pub use by_ref::{AmendmentByRef, Sought};
 pub use error::PublishError;
 pub use file::PublisherFile;
 pub use fingerprint::Fingerprint;

@@ -101,6 +101,19 @@ pub enum Amending {
     Check,
     /// Have them signed.
     Apply,
+    /// Take a [`Sought`](crate::Sought) in the place of each, and answer with [`Reply::Found`].
+    Find,
+}
+
+/// The only trade that fits a [`Sought`](crate::Sought).
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Found {
+    /// Its sequence number.
+    pub seq: u64,
+    /// Its exchange time.
+    pub time_ns: u64,
+    /// Its price and quantity at present, or just before its bust, in billionths.
+    pub values: (i64, u64),
 }
 
 /// Says that an amendment is committed, signed and on offer to relays.
@@ -257,6 +270,8 @@ pub enum Reply {
     Advanced,
     /// Ends the answer to [`Greeting::amending`].
     Amended(Result<Vec<AmendAck>, Unmatched>),
+    /// Takes its place after [`Amending::Find`].
+    Found(Result<Vec<Found>, Unmatched>),
 }
 
 /// A [`Reply`], with what may follow it. A node may send the reply alone if it has nothing to add.

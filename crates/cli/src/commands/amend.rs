@@ -7,12 +7,14 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
-use tickproof_publisher::{AmendAck, AmendError, PublishError, PublisherFile, amend, check_amendments};
+use tickproof_publisher::{
+    AmendAck, AmendError, Amendment, PublishError, PublisherFile, amend, check_amendments, find_amendments,
+};
 
 use crate::exit::{Interrupted, bad_input};
 use crate::stdin::Stdin;
 use crate::trade_file::Compression;
-use crate::trade_file::amendments::{self, Contents, Format};
+use crate::trade_file::amendments::{self, Contents, Format, ReadRow};
 use crate::{output, progress, signals};
 
 /// Far more than the most rows take. It bounds what a wrong file makes us hold.
@@ -26,6 +28,7 @@ const UNKNOWN: &str = "the rows may or may not be applied (run this again as it 
 /// Bust or correct signed trades, from a CSV file
 ///
 /// The header names the columns action, seq, was_time_ns, symbol, was_price, was_qty and, for corrections, price and qty.
+/// With --by-ref, it has ref and time in place of seq and was_time_ns.
 /// An action is bust or correct. Every row is compared with its trade before any is applied. Prints one JSON line for
 /// each row once all are signed. Repeating a row changes nothing, so after any failure run the same command again.
 #[derive(clap::Args)]
@@ -47,16 +50,22 @@ pub async fn run(mut args: Args) -> Result<()> {
     let credentials = args.to.as_deref().map(PublisherFile::load).transpose()?;
     let name = Stdin::name_or(&args.file);
     args.format.text.compression = args.format.text.compression.or(Compression::of(&args.file));
-    let contents = read(&args.file, &args.format).with_context(|| name.clone())?;
+    let contents = match credentials.as_ref().filter(|_| args.format.by_ref) {
+        None => read(&args.file, &args.format, amendments::by_seq).with_context(|| name.clone())?,
+        Some(credentials) => {
+            let Contents { rows, lines } =
+                read(&args.file, &args.format, amendments::by_ref).with_context(|| name.clone())?;
+            let found =
+                progress::patiently(credentials, USUAL_WAIT, find_amendments(credentials, &rows)).await;
+            Contents { rows: found.map_err(|error| refusal(error, &name, &lines))?, lines }
+        }
+    };
     let Contents { rows, lines } = &contents;
     let failure = |error| match error {
-        AmendError::Unmatched(rows) => {
-            bad_input(rows.describe(|index| format!("{name}: line {}", lines[index])))
-        }
         AmendError::Failed(error @ PublishError::Unavailable { .. }) if !args.dry_run => {
             anyhow!(error).context(UNKNOWN)
         }
-        AmendError::Failed(error) => error.into(),
+        error => refusal(error, &name, lines),
     };
     match credentials {
         Some(credentials) if !args.dry_run => {
@@ -80,17 +89,26 @@ pub async fn run(mut args: Args) -> Result<()> {
     Ok(amendments::write(output::Stdout, rows)?)
 }
 
-fn read(path: &Path, format: &Format) -> Result<Contents> {
+fn refusal(error: AmendError, name: &str, lines: &[u64]) -> anyhow::Error {
+    match error {
+        AmendError::Unmatched(rows) => {
+            bad_input(rows.describe(|index| format!("{name}: line {}", lines[index])))
+        }
+        AmendError::Failed(error) => error.into(),
+    }
+}
+
+fn read<R>(path: &Path, format: &Format, read_row: ReadRow<R>) -> Result<Contents<R>> {
     let source: Box<dyn Read> =
         if path == Path::new("-") { Box::new(Stdin) } else { Box::new(File::open(path).map_err(bad_input)?) };
     let mut bytes = Vec::new();
     if source.take(MAX_FILE_BYTES).read_to_end(&mut bytes).map_err(bad_input)? as u64 == MAX_FILE_BYTES {
         return Err(amendments::too_many());
     }
-    amendments::read(&bytes.into(), format)
+    amendments::read(&bytes.into(), format, read_row)
 }
 
-fn report(name: &str, Contents { rows, lines, .. }: &Contents, acks: &[AmendAck]) -> Result<()> {
+fn report(name: &str, Contents { rows, lines }: &Contents<Amendment>, acks: &[AmendAck]) -> Result<()> {
     let last_rows: HashMap<_, _> = rows.iter().zip(lines).map(|(row, line)| (row.seq, line)).collect();
     let mut out = BufWriter::new(output::Stdout);
     for ((row, line), AmendAck { epoch, is_repeat, is_superseded }) in rows.iter().zip(lines).zip(acks) {

@@ -4,8 +4,9 @@ use std::io::{self, BufWriter, Cursor, Write};
 use std::sync::Arc;
 
 use anyhow::{Result, bail};
-use tickproof_core::Seq;
-use tickproof_publisher::{Amendment, MAX_AMENDMENTS};
+use tickproof_core::{Price, Qty, Seq};
+use tickproof_publisher::{Amendment, AmendmentByRef, MAX_AMENDMENTS, Sought};
+use tickproof_session::First;
 
 use super::format::{Text, column_names};
 use super::header::Header;
@@ -15,7 +16,9 @@ use super::table::Table;
 use super::writer::write_text;
 use super::{bad_line, quoted, unpadded};
 
-const PARTS: [&str; 9] = Amendment::COLUMNS;
+/// [`Amendment::COLUMNS`], and the two that name a trade under `--by-ref`.
+const PARTS: [&str; 11] =
+    ["action", "seq", "symbol", "was_price", "was_qty", "price", "qty", "id", "was_time_ns", "ref", "time"];
 
 /// Places among [`PARTS`].
 const ACTION: usize = 0;
@@ -26,16 +29,23 @@ const NOW: [usize; 2] = [5, 6];
 const ID: usize = 7;
 const TIME: usize = 8;
 const REQUIRED: [usize; 6] = [ACTION, SEQ, TIME, SYMBOL, WAS[0], WAS[1]];
+const REF: usize = 9;
+const NEAR: usize = 10;
+const REQUIRED_BY_REF: [usize; 4] = [ACTION, SYMBOL, REF, NEAR];
 
 type ColumnNames = [Option<String>; PARTS.len()];
 
 #[derive(Clone, Debug, Default, clap::Args)]
 #[command(next_help_heading = "Reading the file")]
 pub struct Format {
-    /// The header's names for action, seq, symbol, was_price, was_qty, price, qty, id and was_time_ns, where they
+    /// Rows name their trades by symbol, ref and a time that is right to a minute, in place of seq and was_time_ns. A
+    /// bust then needs no was_price or was_qty
+    #[arg(long, requires = "to")]
+    pub by_ref: bool,
+    /// The header's names for action, seq, symbol, was_price, was_qty, price, qty, id, was_time_ns, ref and time, where they
     /// differ
     #[arg(long, value_name = "seq=A,was_price=B,...", default_value = "", hide_default_value = true)]
-    #[arg(value_parser = |text: &str| column_names(text, PARTS, &REQUIRED))]
+    #[arg(value_parser = |text: &str| column_names(text, PARTS, &[]))]
     columns: ColumnNames,
     #[command(flatten)]
     pub text: Text,
@@ -56,11 +66,12 @@ impl Layout for Format {
     }
 
     fn given_name(&self, part: usize) -> Option<&str> {
-        self.columns[part].as_deref()
+        let unused = if self.by_ref { [SEQ, TIME] } else { [REF, NEAR] };
+        if unused.contains(&part) { Some("") } else { self.columns[part].as_deref() }
     }
 
     fn is_required(&self, part: usize) -> bool {
-        REQUIRED.contains(&part)
+        if self.by_ref { REQUIRED_BY_REF.contains(&part) } else { REQUIRED.contains(&part) }
     }
 
     fn left_out(&self) -> impl Iterator<Item = &str> {
@@ -73,6 +84,9 @@ impl Layout for Format {
 
     fn other_remedy(&self, missing: &[usize]) -> &'static str {
         match missing.contains(&TIME) {
+            true if missing.contains(&SEQ) => {
+                "give --by-ref if the rows have the trades' refs and times, or "
+            }
             true => {
                 "add was_time_ns, with the time_ns of the acknowledgement or result that gave you the seq, or "
             }
@@ -81,44 +95,54 @@ impl Layout for Format {
     }
 
     /// The exchange compares the time, the symbol and the old values with the trade, so it finds a cut in one of those.
+    /// A ref that is cut may be another trade's.
     fn is_whole(&self, header: &Header, last: usize, word: &str, is_quoted: bool) -> bool {
         let holds = |part: usize| header.columns[part] == Some(last);
-        let may_go_on = holds(ID) || holds(TIME) && word.is_empty();
+        let may_go_on = self.by_ref || holds(ID) || holds(TIME) && word.is_empty();
         !may_go_on && (is_quoted || word.is_empty() || ![SEQ, NOW[0], NOW[1]].into_iter().any(holds))
     }
 
     fn could_be_row<'a>(&self, text: impl Fn(usize) -> &'a str) -> bool {
-        [SEQ, WAS[0], WAS[1]].into_iter().all(|part| is_number(text(part)))
+        self.by_ref || [SEQ, WAS[0], WAS[1]].into_iter().all(|part| is_number(text(part)))
     }
 }
 
 /// What a file holds.
-#[derive(Default)]
-pub struct Contents {
-    pub rows: Vec<Amendment>,
+pub struct Contents<R> {
+    pub rows: Vec<R>,
     /// The line on which each row starts.
     pub lines: Vec<u64>,
 }
 
+/// Reads the rest of the table's present line.
+pub type ReadRow<R> = fn(&mut Table, u64, &Text) -> Result<R>;
+
 /// Reads a whole file. Any row can settle an ambiguous one, not only those above.
-pub fn read(bytes: &Arc<[u8]>, format: &Format) -> Result<Contents> {
+pub fn read<R>(bytes: &Arc<[u8]>, format: &Format, read_row: ReadRow<R>) -> Result<Contents<R>> {
     let open = || {
         let mut lines = format.text.lines(Cursor::new(bytes.clone()))?;
         Header::find(&mut lines, format).map(|header| Table::new(lines, header, format))
     };
     let (mut first, mut second) = (open()?, open()?);
-    read_rows(&mut first, format, true)?;
+    read_rows(&mut first, format, read_row, true)?;
     second.learnt = first.learnt;
     if let Some(line) = first.learnt.unended {
         bail!(bad_line(line, "it has no line end, so it may be cut short; give --finished if it is whole"));
     }
-    read_rows(&mut second, format, false)
+    read_rows(&mut second, format, read_row, false)
 }
 
-fn read_rows(table: &mut Table, format: &Format, passes_over_doubts: bool) -> Result<Contents> {
-    let mut contents = Contents::default();
+fn read_rows<R>(
+    table: &mut Table,
+    format: &Format,
+    read_row: ReadRow<R>,
+    passes_over_doubts: bool,
+) -> Result<Contents<R>> {
+    let mut contents = Contents { rows: Vec::new(), lines: Vec::new() };
     for _ in 0..=MAX_AMENDMENTS {
-        match next_row(table, format) {
+        let next = table.next_record(format);
+        let read = |line| read_row(table, line, &format.text).map(|row| (line, row));
+        match next.and_then(|line| line.map(read).transpose()) {
             Ok(Some((line, row))) => {
                 contents.lines.push(line);
                 contents.rows.push(row);
@@ -135,28 +159,44 @@ pub fn too_many() -> anyhow::Error {
     crate::exit::bad_input(format!("it is too long; split it into files of at most {MAX_AMENDMENTS} rows"))
 }
 
-fn next_row(table: &mut Table, format: &Format) -> Result<Option<(u64, Amendment)>> {
-    let (Some(line), flags) = (table.next_record(format)?, &format.text) else { return Ok(None) };
-    let [has_price, has_qty] =
-        NOW.map(|part| !table.text(line, part).is_ok_and(|text| unpadded(text).is_empty()));
+pub fn by_seq(table: &mut Table, line: u64, flags: &Text) -> Result<Amendment> {
     // All are read before any fails, since each may show how the file writes numbers.
     let (seq, was) = (
         read_whole(table, line, SEQ, "sequence number").map(Seq),
         (table.price(line, WAS[0], flags), table.qty(line, WAS[1], flags)),
     );
-    let price = has_price.then(|| table.price(line, NOW[0], flags)).transpose();
-    let qty = has_qty.then(|| table.qty(line, NOW[1], flags)).transpose();
+    let now = read_values(table, line, NOW, flags);
     let time = read_whole(table, line, TIME, "time in nanoseconds");
     let text = |part| table.text(line, part).map(unpadded);
-    let row = Amendment::from_row(
-        text(ACTION)?,
-        (seq?, time?),
-        text(SYMBOL)?,
-        (was.0?, was.1?),
-        (price?, qty?),
-        text(ID)?,
-    );
-    Ok(Some((line, row.map_err(|error| bad_line(line, error))?)))
+    let row =
+        Amendment::from_row(text(ACTION)?, (seq?, time?), text(SYMBOL)?, (was.0?, was.1?), now?, text(ID)?);
+    row.map_err(|error| bad_line(line, error))
+}
+
+pub fn by_ref(table: &mut Table, line: u64, flags: &Text) -> Result<AmendmentByRef> {
+    let [was, now] = [WAS, NOW].map(|parts| read_values(table, line, parts, flags));
+    let text = |part| table.text(line, part).map(unpadded);
+    let reference = if table.header.padded { text(REF)? } else { table.text(line, REF)? };
+    let time = text(NEAR)?;
+    let near_ns = time.parse().and_then(First::time_ns);
+    let near_ns = near_ns.map_err(|error| bad_line(line, format!("time {}: {error}", quoted(time))))?;
+    let trade = Sought { symbol: text(SYMBOL)?.into(), reference: reference.into(), near_ns };
+    AmendmentByRef::from_row(text(ACTION)?, trade, was?, now?, text(ID)?)
+        .map_err(|error| bad_line(line, error))
+}
+
+/// Reads a price and a quantity, each of which may be empty.
+fn read_values(
+    table: &mut Table,
+    line: u64,
+    parts: [usize; 2],
+    flags: &Text,
+) -> Result<(Option<Price>, Option<Qty>)> {
+    let [has_price, has_qty] =
+        parts.map(|part| !table.text(line, part).is_ok_and(|text| unpadded(text).is_empty()));
+    let price = has_price.then(|| table.price(line, parts[0], flags)).transpose();
+    let qty = has_qty.then(|| table.qty(line, parts[1], flags)).transpose();
+    Ok((price?, qty?))
 }
 
 /// Reads an integer that names a trade.
@@ -176,7 +216,7 @@ fn read_whole(table: &mut Table, line: u64, part: usize, meaning: &str) -> Resul
 /// Writes standard CSV.
 pub fn write(out: impl Write, rows: &[Amendment]) -> io::Result<()> {
     let out = &mut BufWriter::new(out);
-    writeln!(out, "{}", PARTS.join(","))?;
+    writeln!(out, "{}", Amendment::COLUMNS.join(","))?;
     for row in rows {
         write!(out, "{},{},", row.action(), row.seq.0)?;
         write_text(out, &row.symbol)?;
@@ -197,7 +237,7 @@ mod tests {
 
     fn understood(file: &str, format: &Format) -> String {
         let mut out = Vec::new();
-        match read(&file.as_bytes().into(), format) {
+        match read(&file.as_bytes().into(), format, by_seq) {
             Ok(contents) => {
                 write(&mut out, &contents.rows).map(|()| String::from_utf8(out).unwrap()).unwrap()
             }
@@ -269,7 +309,7 @@ mod tests {
 
     #[test]
     fn a_trade_s_time_is_read_exactly_or_not_at_all() {
-        let file = |time| format!("{}\nbust,1,A,2,3,,,,{time}\n", PARTS.join(","));
+        let file = |time| format!("{}\nbust,1,A,2,3,,,,{time}\n", Amendment::COLUMNS.join(","));
         let whole = file("1799150470123456789");
         assert_eq!(understood(&whole, &Format::default()), whole);
         assert!(understood(&file("1.79915E+18"), &Format::default()).contains("has an exponent"));

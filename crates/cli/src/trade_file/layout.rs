@@ -4,7 +4,7 @@ use super::format::Text;
 use super::header::Header;
 
 /// For each of a layout's parts, its field.
-pub type Columns = [Option<usize>; 9];
+pub type Columns = [Option<usize>; 11];
 
 /// The parts that a row has, and what the user has said about them. A part is known by its place among [`Self::PARTS`].
 pub trait Layout {

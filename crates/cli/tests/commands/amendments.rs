@@ -115,6 +115,48 @@ fn a_file_is_applied_whole_or_not_at_all_and_only_by_a_publisher_that_may() {
 }
 
 #[test]
+fn a_ref_names_a_trade_only_if_no_other_fits_and_a_repeat_changes_nothing() {
+    let network = with_tape();
+    let publish = |stream, rows: &str| {
+        let mut run = network.run(&["publish", "--to", "publisher.toml", "--stream", stream, "-"]);
+        run.write(&format!("symbol,price,qty,ref\n{rows}"));
+        run.succeeds();
+    };
+    publish("refs", "LEAD,10,1,F1\nLEAD,11,1,F17\nZINC,12,1,F1\nLEAD,13,1,twice\nLEAD,14,1,twice\n");
+    let (header, now) = ("action,symbol,time,was_price,was_qty,price,qty,ref", jiff::Timestamp::now());
+    let by_ref = |rows: &str, flags: &[&str]| {
+        let rows = rows.replace("NOW", &now.to_string());
+        amend(&network, &format!("{header}\n{rows}"), &[&["control.toml", "--by-ref"], flags].concat())
+    };
+    let bust = "bust,LEAD,NOW,,,,,F1\n";
+    for (row, cause) in [
+        ("bust,LEAD,NOW,,,,,twice\n", "line 3: trades 8 and 9 are both in \"LEAD\""),
+        ("bust,TIN,NOW,,,,,F1\n", "line 3: the exchange has signed no trade in \"TIN\""),
+        ("bust,LEAD,2020-01-01T00:00:00Z,,,,,F17\n", "line 3: the exchange has signed no trade"),
+        ("bust,LEAD,NOW,99,1,,,F17\n", "line 3: trade 6 has price 11"),
+        ("bust,TIN,NOW,,,,,\n", "line 3: a ref has 1 to"),
+        ("bust,LEAD,09:30,,,,,F17\n", "line 3: time \"09:30\""),
+        ("correct,LEAD,NOW,,,5,1,F17\n", "line 3: it needs both was_price"),
+        ("bust,ZINC,NOW,,,,,F1", "line 3: it has no line end"),
+    ] {
+        by_ref(&format!("{bust}{row}"), &[]).refuses(cause);
+    }
+    let rows =
+        format!("{bust}correct,LEAD,NOW,11,1,5,1,F17\nbust,LEAD,NOW,,,,,F17\ncorrect,ZINC,NOW,12,1,7,1,F1\n");
+    assert!(by_ref(&rows, &["--dry-run"]).succeeds().stdout().contains("\nbust,6,LEAD,5,1,,,,"));
+    for is_repeat in [false, true] {
+        let acks = by_ref(&rows, &[]).succeeds().events();
+        let acks = Vec::from_iter(acks.iter().map(|ack| json!([ack["seq"], ack["repeat"]])));
+        assert_eq!(acks, [5, 6, 6, 7].map(|seq| json!([seq, is_repeat])));
+    }
+    assert!(by_ref("bust,ZINC,NOW,,,,,F1\n", &[]).succeeds().stderr().contains("1 new"));
+
+    // The busted trade still counts, so a repeat leaves the one that replaces it alone.
+    publish("again", "LEAD,10,1,F1\n");
+    by_ref(bust, &[]).refuses("trades 5 and 10 are both");
+}
+
+#[test]
 fn a_subscriber_that_resumes_at_every_result_is_told_of_each_amendment_once() {
     let network = with_tape();
     let bar = format!("{BAR} WINDOW 1h EVERY 100ms");

@@ -3,6 +3,7 @@
 //! Signed history is the only lasting record of amendments. So a repeat is recognised by any leader, after any restore that
 //! has kept the amendment, and the replicated state holds only those that wait for the end of the open page.
 
+mod finding;
 mod gaps;
 mod round;
 mod verdicts;
@@ -16,8 +17,8 @@ use tickproof_core::codec::{Encoded, Reader};
 use tickproof_core::{Amendment as Record, Epoch};
 use tickproof_forest::Unavailable;
 use tickproof_publisher::link::{Link, Outgoing};
-use tickproof_publisher::protocol::{Amending, MAX_AMENDMENTS_BYTES, Reply};
-use tickproof_publisher::{AmendAck, Amendment, MAX_AMENDMENTS, Unmatched};
+use tickproof_publisher::protocol::{Amending, Found, MAX_AMENDMENTS_BYTES, Reply};
+use tickproof_publisher::{AmendAck, Amendment, AmendmentError, MAX_AMENDMENTS, Sought, Unmatched};
 use tokio::sync::{OwnedMutexGuard, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
@@ -48,22 +49,54 @@ pub(crate) async fn answer(
     link.incoming.allow(MAX_AMENDMENTS_BYTES);
     link.outgoing.send(&Reply::SendAmendments).await?;
     let encoded: Bytes = keep_told(&mut link.outgoing, READING, link.incoming.receive()).await??;
-    let rows = spawn_blocking(move || decode(&encoded)).await.map_err(|_| End::Dropped)?;
-    let outcome = settle(shared, publisher, how, rows.map_err(End::Refused)?, &mut link.outgoing).await?;
-    Ok(link.outgoing.send(&Reply::Amended(outcome)).await?)
+    let reply = match how {
+        Amending::Find => {
+            let rows = decode(encoded, |_| Ok(())).await?;
+            Reply::Found(find(shared, publisher, rows, &mut link.outgoing).await?)
+        }
+        Amending::Check | Amending::Apply => {
+            let rows = decode(encoded, Amendment::check).await?;
+            Reply::Amended(settle(shared, publisher, how, rows, &mut link.outgoing).await?)
+        }
+    };
+    Ok(link.outgoing.send(&reply).await?)
 }
 
-fn decode(encoded: &[u8]) -> Result<Arc<[Amendment]>, String> {
-    let (reader, mut rows) = (&mut Reader::new(encoded), Vec::new());
-    while !reader.is_empty() {
-        if rows.len() == MAX_AMENDMENTS {
-            return Err(format!("at most {MAX_AMENDMENTS} rows can be amended at once"));
+async fn decode<T: Encoded + Send + Sync + 'static>(
+    encoded: Bytes,
+    check: fn(&T) -> Result<(), AmendmentError>,
+) -> Result<Arc<[T]>, End> {
+    let decoding = spawn_blocking(move || {
+        let (reader, mut rows) = (&mut Reader::new(&encoded), Vec::new());
+        while !reader.is_empty() {
+            if rows.len() == MAX_AMENDMENTS {
+                return Err(format!("at most {MAX_AMENDMENTS} rows can be amended at once"));
+            }
+            let row = T::decode(reader).map_err(|error| error.to_string())?;
+            check(&row).map_err(|error| format!("row {}: {error}", rows.len() + 1))?;
+            rows.push(row);
         }
-        let row = Amendment::decode(reader).map_err(|error| error.to_string())?;
-        row.check().map_err(|error| format!("row {}: {error}", rows.len() + 1))?;
-        rows.push(row);
+        Ok(rows.into())
+    });
+    decoding.await.map_err(|_| End::Dropped)?.map_err(End::Refused)
+}
+
+async fn find(
+    shared: &Shared,
+    publisher: u64,
+    rows: Arc<[Sought]>,
+    outgoing: &mut Outgoing,
+) -> Result<Result<Vec<Found>, Unmatched>, End> {
+    let mut reading = Reading::default();
+    loop {
+        let rows = rows.clone();
+        let work = move |basis: &Basis, goes_on: &dyn Fn() -> bool| Ok(finding::find(basis, &rows, goes_on));
+        let Some((found, basis, _turn)) = reading.read(shared, outgoing, work).await? else { continue };
+        // A deposed leader may lack a second trade that fits.
+        if commit(shared, publisher, basis.version, &[], outgoing).await? {
+            return Ok(found);
+        }
     }
-    Ok(rows.into())
 }
 
 /// Goes round until every row is in signed history. A failure at any step leaves nothing to clear up: the publisher gives the
@@ -75,29 +108,15 @@ async fn settle(
     rows: Arc<[Amendment]>,
     outgoing: &mut Outgoing,
 ) -> Result<Result<Vec<AmendAck>, Unmatched>, End> {
-    let (mut are_repeats, mut most_read, mut awaited) = (vec![true; rows.len()], 0, Awaited::default());
+    let (mut are_repeats, mut reading) = (vec![true; rows.len()], Reading::default());
     loop {
         // 1. Judge the rows by the signed history and the open page's amendments, and make a record of each new one.
         //    The records are checked here, where a failure is only a refusal.
         //    Requests take turns, only so that a long one is not made to start again and again.
-        let (round, basis, turn) = judge(shared, rows.clone(), &mut most_read, outgoing).await?;
-        let Round { acks, new, unmatched, mut records } = match round {
-            Ok(round) => round,
-            Err(missing) => {
-                drop(turn);
-                let reason = format!("it leads, and its {missing}");
-                if keep_told(outgoing, &reason, awaited.is_in_gap(shared, missing)).await? {
-                    return Err(End::Refused(format!(
-                        "{missing} at every member, and may hold a trade of these rows or an amendment of one. They cannot be \
-                         applied across that gap"
-                    )));
-                }
-                // Each of these waits is too short for `keep_told` to speak, and the publisher leaves a silent node.
-                outgoing.send(&Reply::Waiting { reason, members: Vec::new() }).await?;
-                sleep(MENDING_TIME).await;
-                continue;
-            }
-        };
+        let rows = rows.clone();
+        let work = move |basis: &Basis, goes_on: &dyn Fn() -> bool| basis.round(&rows, || _ = goes_on());
+        let Some((round, basis, turn)) = reading.read(shared, outgoing, work).await? else { continue };
+        let Round { acks, new, unmatched, mut records } = round;
         let is_last_word = how == Amending::Check || unmatched.count > 0;
         if is_last_word {
             records.clear();
@@ -131,29 +150,60 @@ async fn settle(
     }
 }
 
-/// Reading many epochs can take minutes, so the publisher is told whenever more are read than the `most_read` before.
-async fn judge(
-    shared: &Shared,
-    rows: Arc<[Amendment]>,
-    most_read: &mut usize,
-    outgoing: &mut Outgoing,
-) -> Result<(Result<Round, Unavailable>, Basis, OwnedMutexGuard<()>), End> {
-    let (count, epochs_read) = watch::channel(0);
-    let mut judging = pin!(async {
-        let (turn, basis) = (shared.amending.clone().lock_owned().await, Basis::of(shared).await?);
-        let on_epoch = move || count.send_modify(|count| *count += 1);
-        let judged = spawn_blocking(move || basis.round(&rows, on_epoch).map(|round| (round, basis, turn)));
-        judged.await.ok()
-    });
-    loop {
-        if let Ok(judged) = keep_told(outgoing, READING, timeout(REPORT_EVERY, &mut judging)).await? {
-            return judged.ok_or(End::Dropped)?.map_err(End::Refused);
+/// One request's readings of the history.
+#[derive(Default)]
+struct Reading {
+    /// The most epochs that one of them has read.
+    most_read: usize,
+    awaited: Awaited,
+}
+
+impl Reading {
+    /// Runs `work` in this request's turn. It calls its second argument at each epoch, and learns whether anybody still waits.
+    /// `None` says to try again, after a pause for a history file that is missing.
+    ///
+    /// Reading many epochs can take minutes, so the publisher is told whenever more are read than before.
+    async fn read<T: Send + 'static>(
+        &mut self,
+        shared: &Shared,
+        outgoing: &mut Outgoing,
+        work: impl FnOnce(&Basis, &dyn Fn() -> bool) -> Result<Result<T, Unavailable>, String> + Send + 'static,
+    ) -> Result<Option<(T, Basis, OwnedMutexGuard<()>)>, End> {
+        let (count, epochs_read) = watch::channel(0);
+        let mut working = pin!(async {
+            let (turn, basis) = (shared.amending.clone().lock_owned().await, Basis::of(shared).await?);
+            let goes_on = move || {
+                count.send_modify(|count| *count += 1);
+                !count.is_closed()
+            };
+            spawn_blocking(move || (work(&basis, &goes_on), basis, turn)).await.ok()
+        });
+        let (outcome, basis, turn) = loop {
+            if let Ok(done) = keep_told(outgoing, READING, timeout(REPORT_EVERY, &mut working)).await? {
+                break done.ok_or(End::Dropped)?;
+            }
+            let read = *epochs_read.borrow();
+            if read > self.most_read {
+                self.most_read = read;
+                outgoing.send(&Reply::Advanced).await?;
+            }
+        };
+        let missing = match outcome.map_err(End::Refused)? {
+            Ok(outcome) => return Ok(Some((outcome, basis, turn))),
+            Err(missing) => missing,
+        };
+        drop(turn);
+        let reason = format!("it leads, and its {missing}");
+        if keep_told(outgoing, &reason, self.awaited.is_in_gap(shared, missing)).await? {
+            return Err(End::Refused(format!(
+                "{missing} at every member, and may hold a trade of these rows or an amendment of one. They cannot be \
+                 applied across that gap"
+            )));
         }
-        let read = *epochs_read.borrow();
-        if read > *most_read {
-            *most_read = read;
-            outgoing.send(&Reply::Advanced).await?;
-        }
+        // Each of these waits is too short for `keep_told` to speak, and the publisher leaves a silent node.
+        outgoing.send(&Reply::Waiting { reason, members: Vec::new() }).await?;
+        sleep(MENDING_TIME).await;
+        Ok(None)
     }
 }
 

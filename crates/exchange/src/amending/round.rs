@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tickproof_core::{Amendment as Record, Epoch, Format, Seq, TradeKind};
+use tickproof_core::{Amendment as Record, Epoch, Format, Seq, Trade, TradeKind};
 use tickproof_forest::{Restater, Unavailable, View};
+use tickproof_publisher::protocol::Found;
 use tickproof_publisher::{AmendAck, Amendment, Unmatched};
 
 use super::verdicts::{Verdict, judge};
@@ -18,7 +19,7 @@ pub(super) struct Basis {
     pub(super) open: Epoch,
     /// Those that the page of `open` ends with.
     pending: Vec<Record>,
-    view: Arc<View>,
+    pub(super) view: Arc<View>,
 }
 
 impl Basis {
@@ -51,6 +52,18 @@ impl Basis {
             format!("its history files do not fit its signed history ({error}), so it applied no more rows")
         })?;
         Ok(round)
+    }
+
+    /// What has become of these trades.
+    pub(super) fn present(&self, trades: &[Trade]) -> Result<Vec<Found>, Unavailable> {
+        let first = trades.iter().map(|trade| trade.seq).min().unwrap_or(Seq(u64::MAX));
+        let earlier = self.amendments_since(self.reach(first)?)?;
+        let present = |trade: &Trade| {
+            let newest = earlier.by_trade.get(&trade.seq).and_then(|own| own.last());
+            let (price, qty) = newest.map_or((trade.price, trade.qty), |(_, it)| it.now.unwrap_or(it.was));
+            Found { seq: trade.seq.0, time_ns: trade.time_ns, values: (price.0, qty.0) }
+        };
+        Ok(trades.iter().map(present).collect())
     }
 
     /// Every amendment that was signed with the epoch `since` or later, or waits to be.
