@@ -28,6 +28,7 @@ mod publishing;
 mod pulse;
 mod quorum;
 mod recoveries;
+mod register;
 mod relay;
 mod repeated_replacements;
 mod replacement;

@@ -350,24 +350,3 @@ fn a_second_history_halts_the_feed_after_its_epochs_have_expired() {
     let _keeper = listening(&cluster, 0);
     cluster.wait_until_any_says("not in this exchange's history");
 }
-
-/// The leader goes on closing epochs that the others may have closed otherwise, before they were rolled back.
-#[test]
-#[ignore = "long"]
-fn a_quick_cold_start_begins_a_stint_under_a_leader_that_has_kept_running() {
-    let mut cluster = Cluster::start(3);
-    for _ in 0..3 {
-        // While an outage is signed, one record stands for many heads.
-        cluster.stream("level").publish(1);
-        let [_, a, b] = cluster.roles();
-        cluster.kill(&[a, b]);
-        thread::sleep(QUIET);
-        let unsigned = cluster.judge.lock().heads.len() as u64;
-        // The leader's log may end with records of a few more heads.
-        cluster.judge.lock().wanted = Some((unsigned + 20, None));
-        [a, b].into_iter().for_each(|id| cluster.restart(id));
-        let view = eventually("it is signed", || cluster.judge.lock().wanted.clone()?.1);
-        assert!(view.tip().stint().first().0 >= unsigned, "{unsigned}: {:?}", view.lineage());
-        cluster.wait_until_all_serve();
-    }
-}
