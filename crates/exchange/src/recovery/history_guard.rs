@@ -131,7 +131,8 @@ async fn start_from_cold<T>(
             if node.ledger.lock().witnesses.present.is_empty() && !node.ledger.lock().is_halted() {
                 commit(node, term, Command::Witnesses(witnesses)).await?;
             }
-            let may_be_signed = registrar.fence().await?;
+            // Meanwhile a recovery may bring more history to take back.
+            let Some(may_be_signed) = registrar.fence(HEAR_AGAIN).await? else { continue };
             let now = node.feed.epoch_at(clock.agreed().await).unwrap_or_default();
             let at = now.max(node.ledger.lock().open.epoch).next();
             // A history that not even the witnesses know of may have other epochs in the place of the closed ones.

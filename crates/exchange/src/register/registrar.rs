@@ -62,15 +62,22 @@ impl<'a> Registrar<'a> {
     }
 
     /// Raises the term at most witnesses and checks their marks, unless the log is halted. Says whether they have marked an
-    /// epoch whose head is not recorded, which a lost log may have recorded.
-    pub(crate) async fn fence(&mut self) -> Result<bool> {
-        self.moved_at = Instant::now();
+    /// epoch whose head is not recorded, which a lost log may have recorded. Gives `None` at an obstacle that outlasts `patience`,
+    /// and goes on from there at the next call.
+    pub(crate) async fn fence(&mut self, patience: Duration) -> Result<Option<bool>> {
+        let began = Instant::now();
+        if self.witnesses.is_empty() {
+            self.moved_at = began;
+        }
         while !self.step(false).await? {
+            if began.elapsed() > patience && self.node.marks.obstacle().is_some() {
+                return Ok(None);
+            }
             self.wait().await;
         }
         let (recorded, trail) = (self.node.ledger.lock().recorded.end, self.trail.borrow());
         let marks = self.witnesses.values().filter_map(|it| it.shown?.mark);
-        Ok(marks.filter_map(|mark| trail.closed_at(mark.index)).any(|closed| closed > recorded))
+        Ok(Some(marks.filter_map(|mark| trail.closed_at(mark.index)).any(|closed| closed > recorded)))
     }
 
     /// Does the same, and then marks the log as it grows. It ends only with an error, once this term is of no more use.
