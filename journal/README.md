@@ -50,6 +50,8 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | [amending-by-ref](amending-by-ref.md) | The leader finds a trade by its ref, and the amendment is then an ordinary one |
 | [refusing-unread-columns](refusing-unread-columns.md) | A column is read or ignored by name, and no cancel or widened float is guessed |
 | [recovering-by-command](recovering-by-command.md) | A command ends a restore, in a new timeline |
+| [only-witnesses-count](only-witnesses-count.md) | The log names the witnesses, and most of them acknowledge |
+| [restarting-without-a-person](restarting-without-a-person.md) | A majority and every witness let a member start from cold |
 | [acknowledging-what-is-stored](acknowledging-what-is-stored.md) | An acknowledgement waits until a witness has stored its epoch
 | [archive](archive.md) | What makes a relay the archive, and a week of history |
 | [own-keys](own-keys.md) | New keys are kept from replaced members |

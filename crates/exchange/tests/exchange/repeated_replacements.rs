@@ -51,9 +51,9 @@ fn recover_and_repeat_the_replacement(cluster: &Cluster) {
 #[ignore = "long"]
 fn the_successor_may_start_before_the_members_have_their_next_snapshot() {
     let mut cluster = restored_from_before("");
-    // The recovery lets them go on without the replaced member, and then waits for the witness.
+    // The recovery lets them go on without the replaced member and its successor, and then waits for the witness.
     cluster.stop_witnesses();
-    cluster.recover(&[]);
+    cluster.recover_without(&[3]);
     cluster.wait_until_any_says("no answer from relay");
     cluster.restart(3);
     cluster.start_witnesses();
