@@ -2,7 +2,7 @@
 
 from audit.check.history import History, Subscriber
 from audit.check.verdict import Promise, Verdict
-from audit.folder import SECOND, Place, bare
+from audit.folder import SECOND, Json, Place, bare
 from audit.query import Query
 
 
@@ -49,6 +49,12 @@ def _disorder(subscriber: Subscriber, number: int, query: Query, history: Histor
     return problems
 
 
+def _leaves_false_datagrams(event: Json, history: History) -> bool:
+    """Only a stream can show who is to blame, so this is all that a client without one can say."""
+    is_false = event["event"] == "switched" and "datagrams are false" in event.get("reason", "")
+    return is_false and bare(event["from"]) in history.settings.liars
+
+
 def check_notices(subscriber: Subscriber, history: History, verdict: Verdict) -> None:
     for run in subscriber.runs:
         if run.stop["exited"] is not None:
@@ -60,7 +66,7 @@ def check_notices(subscriber: Subscriber, history: History, verdict: Verdict) ->
             evidence = f"{subscriber.name} in epoch {history.settings.epoch_at(at)}: {event}"
             if kind == "rejected" and bare(event["relay"]) not in history.settings.liars:
                 verdict.broken(Promise.HONEST, evidence)
-            elif kind == "rejected":
+            elif kind == "rejected" or _leaves_false_datagrams(event, history):
                 verdict.counts[f"lies rejected through: {subscriber.client}"] += 1
             elif kind == "rewritten":  # no fault of the audit gives up an epoch that a relay has
                 verdict.broken(Promise.ONE_HISTORY, evidence)
