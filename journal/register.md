@@ -75,9 +75,10 @@ Release builds at the full rate, against 0.5.0 itself, are still to be compared.
 ## What is weaker
 
 Proven runs began a stint whenever most members had restarted, even under a leader that ran on. The clocks' watch began one after an absence of 1 s.
-The register stops both rollbacks outright, unless a witness goes back too. In that case a stint now begins only if the leader has restarted or the feed has stood still for 5 s.
+The register stops both rollbacks outright, unless a witness goes back too. In that case a stint is promised only if the leader has restarted or the feed has stood still for 5 s. A leader that loses touch with most members [also begins one](restarting-without-a-person.md).
 
 ## Tests
 
 `rollbacks::register` runs real processes. For a restore of memory it pauses the members, lets others go on from their disks at their addresses, and then wakes the first. No virtual machine was restored.
+With the marking and the wait taken out, six of those seven had not passed after a minute, where each takes under 15 s. The seventh checks that trading goes on.
 The model has one timeline, so closing one rests on those tests.

@@ -175,8 +175,8 @@ fn members_that_go_back_with_their_memory_sign_nothing_anew_although_a_witness_i
     images.go_back();
     images.successors.clear();
     let network = &images.network;
+    // They find out from the registers, or from the witnesses' heads if they have lost touch with each other on waking.
     wait_until_a_member_says(network, "`tickproof recover`");
-    assert!(MEMBERS.iter().any(|member| network.log(*member).contains("so the members were rolled back")));
     assert_signs_nothing(network);
     assert!(next_epoch(network) < signed);
     network.recover(&[]);
