@@ -51,6 +51,22 @@ It passes 1% only if a source was named anew hours after a lapse, and has then k
 - **Taking history back forgets the log's reports.** They may vouch for trades that this history lacks.
 - **Old subscribers are refused at the door.** They cannot read even a proof of time, so they never get as far as a query that could be refused.
 
+## Several streams of one publisher
+
+At first a publisher's furthest report counted. With two bridges under one publisher and one of them killed, 12 of 12 receipts passed as `kept_up` without its fills.
+
+| Option | Outcome |
+|---|---|
+| Wait for every stream that has ever reported | Not built. Each new day's stream would need the operator |
+| Forget a stream that ends cleanly | Not built. A bridge that dies closes its pipe, which is a clean end to `publish` |
+| Refuse the second stream that reports | Not built. Its trades would be missing, and the first would still vouch for them |
+| Count the furthest few, by their number alone | Not built. One source's old stream would stand in for another's dead one at a change of days |
+| **A new stream succeeds the last, until an earlier one reports again. Then all count** | Chosen. One source needs no operator, and a mistake shows as a lapse |
+
+The checksums of those streams' names ride with the settings, so that a stream which stays dead after a recovery is still missed. A source that died before another's first report looks like its predecessor, and nothing can tell them apart.
+
+The settings' versions count changes, so they say nothing where two histories have parted. A restore from a backup of a history that had been given up brought its settings back, and silently dropped a required publisher. The signed history's now win there.
+
 ## What is weaker than it sounds
 
 A query with a step of an hour has no update to learn from. So an honest relay sends it the bare head, twice by datagram. A lying relay can withhold that until the next proof of time, since only a steady stream of signatures would show the omission, and that would cost every quiet subscriber bytes. It cannot change a result.

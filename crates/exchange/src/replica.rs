@@ -347,7 +347,7 @@ impl Replica {
         if ledger.has_amendments {
             ledger.pending.give_up();
         }
-        ledger.sources.take_back(&self.feed, view.sources())?;
+        ledger.sources.take_back(&self.feed, view.sources(), parted.is_some())?;
         ledger.open = OpenEpoch::new(view.end());
         ledger.recorded = Recorded { end: view.end(), head: view.head(), taken_back_at: index };
         ledger.trades = latest.details.trade_count;

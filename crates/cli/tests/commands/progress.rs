@@ -188,6 +188,27 @@ fn the_operator_names_publishers_sets_their_lag_and_retires_them() {
 }
 
 #[test]
+fn a_stream_that_keeps_up_does_not_hide_another_of_its_publishers_that_has_died() {
+    let network = Network::start(1);
+    require_first(&network);
+    let ([_metals, grains], mut live) =
+        (["metals", "grains"].map(|stream| Bridge::start(&network, stream)), watch(&network, &[LIVE]));
+    wait_until("both have reported", || network.report()["progress"]["streams"]["first"] == 2);
+    next_result(&mut live, "kept_up");
+    drop(grains);
+    let lacking = next_result(&mut live, "behind");
+    receipt(&network, &lacking, &[]).ends_with(1);
+    wait_until("status warns", || {
+        network.report()["warnings"].to_string().contains("the slowest of 2 streams")
+    });
+
+    for action in ["retire", "require"] {
+        network.operate(&["progress", action, "first"]).succeeds();
+    }
+    next_result(&mut live, "kept_up");
+}
+
+#[test]
 fn a_time_in_another_unit_is_refused() {
     let network = Network::start(0);
     let mut run = network.run(&[&PUBLISH[..], &["day"]].concat());

@@ -246,8 +246,13 @@ impl Ledger {
         }
         let time_ns = (*time_ns).max(self.last_time_ns).clamp(feed.start_ns(epoch), feed.end_ns(epoch) - 1);
         if let Some(through_ns) = note.through_ns {
-            let publisher = self.streams.publisher_name(self.streams.by_writer[writer].publisher);
-            self.sources.report(publisher, through_ns, time_ns);
+            let stream = &self.streams.by_writer[writer];
+            self.sources.report(
+                self.streams.publisher_name(stream.publisher),
+                &stream.name,
+                through_ns,
+                time_ns,
+            );
         }
         self.streams.take(
             *writer,
