@@ -24,13 +24,21 @@ pub fn stints(cluster: &Cluster) -> Vec<Stint> {
 #[test]
 #[ignore = "long"]
 fn a_cold_start_marks_the_epochs_that_only_the_former_leader_had_closed() {
-    let mut cluster = Cluster::start(3);
+    let mut cluster = Cluster::running(&Topology { epoch_ms: 100, ..topology(3, 1) });
     stints(&cluster);
     let [leader, a, b] = cluster.roles();
     cluster.network.lock().spare_clocks(true);
-    cluster.join_only(&[]);
     let feed = cluster.feed_file().feed;
-    let cut = feed.epoch_at(tickproof_exchange::Host::wall_ns(&*cluster.machines[&a])).unwrap();
+    let open = || feed.epoch_at(tickproof_exchange::Host::wall_ns(&*cluster.machines[&a])).unwrap();
+    // An epoch that the witness has marked and no log has recorded would have to stay as it is.
+    let cut = eventually("they are cut apart with every closed epoch signed", || {
+        cluster.heal();
+        let signed = eventually("they are level", || {
+            Some(open()).filter(|open| cluster.status(leader).next_epoch == open.0)
+        });
+        cluster.join_only(&[]);
+        (open() == signed).then_some(signed)
+    });
     thread::sleep(QUIET);
     cluster.kill(&[leader, a, b]);
     cluster.heal();

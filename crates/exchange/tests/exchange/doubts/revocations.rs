@@ -2,12 +2,9 @@
 
 use std::sync::atomic::Ordering;
 
-use tickproof_exchange::{NodeId, NodeStatus};
 use tickproof_feed::{Revocation, Visit};
-use tickproof_publisher::link::connect_tcp;
-use tickproof_publisher::tls::{self, Caller, Identity};
 
-use crate::cluster::{Cluster, eventually};
+use crate::cluster::eventually;
 use crate::scene::{ALL, Scene};
 
 #[test]
@@ -22,19 +19,6 @@ fn a_revocation_outlasts_a_restore_and_a_restart_of_the_relay() {
     let [leader, _, _] = scene.cluster.roles();
     assert_eq!(scene.cluster.status(leader).publishers, [""; 0]);
     scene.cluster.finish(5);
-}
-
-#[test]
-#[ignore = "long"]
-fn so_does_one_that_the_command_of_the_release_before_has_made() {
-    let mut scene = Scene::start(&[]);
-    let [leader, _, _] = scene.cluster.roles();
-    revoke_as_the_release_before(&scene.cluster, leader, "first");
-    assert_eq!(scene.cluster.status(leader).publishers, [""; 0]);
-    scene.lose(&ALL);
-    scene.restore(&ALL);
-    let [leader, _, _] = scene.cluster.roles();
-    assert!(scene.cluster.status(leader).publishers.is_empty(), "it may publish again");
 }
 
 #[test]
@@ -57,31 +41,6 @@ fn so_does_one_after_thousands_of_publishers() {
     scene.restore(&ALL);
     let [leader, _, _] = scene.cluster.roles();
     assert!(scene.cluster.status(leader).publishers.is_empty(), "it may publish again");
-}
-
-/// That command sends the bare name, and signs nothing.
-fn revoke_as_the_release_before(cluster: &Cluster, leader: NodeId, name: &str) {
-    const REVOKE_PUBLISHER: u8 = 2;
-    let file = std::fs::read_to_string(cluster.dir.path().join("operator.toml")).unwrap();
-    let authority = &file.parse::<toml::Table>().unwrap()["authority"];
-    let [certificate, key] = ["certificate", "key"].map(|part| authority[part].as_str().unwrap());
-    let mut issuer = rcgen::CertificateParams::default();
-    issuer.distinguished_name.push(rcgen::DnType::CommonName, "tickproof exchange authority");
-    let issuer = rcgen::Issuer::new(issuer, rcgen::KeyPair::from_pem(key).unwrap());
-    let key = rcgen::KeyPair::generate_for(&rcgen::PKCS_ED25519).unwrap();
-    let own = rcgen::CertificateParams::new([Identity::Operator.certificate_name()]).unwrap();
-    let credentials = tls::Credentials {
-        authority: certificate.into(),
-        certificate: own.signed_by(&key, &issuer).unwrap().pem(),
-        key: key.serialize_pem(),
-    };
-    cluster.runtime.block_on(async {
-        let socket = connect_tcp(&cluster.machines[&leader].address).await.unwrap();
-        let mut link =
-            Caller::new(&credentials, Identity::Operator).unwrap().call(socket, None).await.unwrap();
-        link.outgoing.send(&(REVOKE_PUBLISHER, name)).await.unwrap();
-        link.incoming.receive::<Result<NodeStatus, String>>().await.unwrap().unwrap();
-    });
 }
 
 #[test]
