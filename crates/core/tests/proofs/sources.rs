@@ -2,7 +2,7 @@
 
 use rand::prelude::*;
 use tickproof_core::evidence::{Anchor, Bundle, Claim, Evidence, MAX_FRAME_BYTES, split_frame};
-use tickproof_core::{Epoch, MS, Pace, Query, Rejection, Sources, Standing, Start};
+use tickproof_core::{Epoch, Event, MS, Pace, Query, Rejection, Sources, Standing, Start};
 use tickproof_forest::{Body, Packing, Prover};
 use tickproof_oracle::Lags;
 
@@ -270,4 +270,18 @@ fn a_new_query_is_told_at_once_of_a_lapse_that_goes_on_but_never_of_an_old_one()
     assert_eq!(user.told(), "sourcesbehind");
     user.subscribe("SELECT count FROM trades WINDOW 1h EVERY 1h ALIGNED", Start::Now);
     assert!(user.told().starts_with("sourcesbehind"));
+}
+
+#[test]
+fn an_update_that_was_held_back_does_not_pass_its_lapse_off_as_the_present_one() {
+    let (mut exchange, mut user, query) = watching(COUNT);
+    for (lag_ms, epochs) in [(2000, 1), (10, 30)] {
+        exchange.lag_ms = Some(lag_ms);
+        exchange.run(epochs);
+    }
+    user.now = end(51);
+    user.hear(&exchange, query, 21);
+    let events = user.events();
+    assert!(events.iter().any(|it| matches!(it, Event::Result { answer, .. } if answer.may_be_incomplete())));
+    assert!(!events.iter().any(|it| matches!(it, Event::SourcesBehind { .. })));
 }
