@@ -162,7 +162,8 @@ async fn seat_anew(node: &Recovery, witnesses: &Witnesses) -> Result<Seats> {
     let shown = Vec::from_iter(answers.iter().filter_map(|(at, it)| Some((at.clone(), *it.as_ref().ok()?))));
     Seats::default().filled(&named, &shown).with_context(|| {
         format!(
-            "the new timeline needs most of the witnesses {witnesses}{}. Start them, or name others with --witness",
+            "the new timeline needs most of the witnesses {witnesses}{}. Start them and leave them out of --without, or \
+             name others with --witness",
             register::failures(&answers)
         )
     })
