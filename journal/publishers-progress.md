@@ -71,6 +71,9 @@ The settings' versions count changes, so they say nothing where two histories ha
 
 A query with a step of an hour has no update to learn from. So an honest relay sends it the bare head, twice by datagram. A lying relay can withhold that until the next proof of time, since only a steady stream of signatures would show the omission, and that would cost every quiet subscriber bytes. It cannot change a result.
 
+Those heads were at first sent only when the standing changed. After an outage it changes in an epoch that is seconds old, whose head subscribers rightly ignore, so one on a stream heard 2.1 and 5.1 s after a live query did, in one run each.
+The relay now starts its rounds again while the feed gains on the clock, and the same runs gave 0.5 and 0.1 s. During the outage itself such a query hears nothing.
+
 The exchange believes its publishers. One that reports from its own clock while its source is stuck looks healthy.
 
 ## A side effect

@@ -14,12 +14,17 @@ const SOON: Nanos = 500 * MS;
 /// A datagram may be lost, so each change has this many rounds. Streams are sent only the first.
 const ROUNDS: u8 = 2;
 
+/// A feed that gains this much on the clock between two rounds is catching up, as after an outage.
+const CATCHING_UP: Nanos = 300 * MS;
+
 /// What subscribers have been told, and what they are still owed.
 #[derive(Default)]
 pub(super) struct Announcements {
     last: Option<Standing>,
     rounds: u8,
     not_before: Nanos,
+    /// Where the feed ended at the last round.
+    end: u64,
 }
 
 /// Why a subscriber of this `revision` cannot be served a feed with this `standing`, if it cannot.
@@ -38,12 +43,18 @@ impl<S: Source> Relay<S> {
             Some(last) if news(last) != news(standing) => self.announcements.rounds = ROUNDS,
             Some(_) => {}
         }
-        let Announcements { rounds, not_before, .. } = self.announcements;
+        let Announcements { mut rounds, not_before, end: earlier_end, .. } = self.announcements;
         if rounds == 0 || now < not_before {
             return;
         }
-        (self.announcements.rounds, self.announcements.not_before) = (rounds - 1, now + SOON);
-        let (soon, mut evidence) = (self.source.end().0 + self.arrivals.epochs_in(SOON), Vec::new());
+        let end = self.source.end().0;
+        // Subscribers believe only a fresh head, so the last round may have told them nothing.
+        if end > earlier_end + self.arrivals.epochs_in(now - not_before + SOON + CATCHING_UP) {
+            rounds = ROUNDS;
+        }
+        self.announcements =
+            Announcements { last: Some(standing), rounds: rounds - 1, not_before: now + SOON, end };
+        let (soon, mut evidence) = (end + self.arrivals.epochs_in(SOON), Vec::new());
         self.source.put_standing(&mut evidence);
         let waiting = self.leases.iter().filter(|(_, lease)| {
             let is_owed = match &lease.route {

@@ -65,3 +65,20 @@ fn a_relay_that_hides_a_lapse_is_caught_and_left() {
     assert_told_of_a_lapse(&mut world);
     assert!(world.users.iter().all(|user| user.switches() == [(0, 1)]));
 }
+
+#[test]
+fn a_lapse_that_a_relay_first_sees_while_it_catches_up_is_told_again_once_that_is_fresh() {
+    let mut world = started(DATAGRAMS, 1);
+    world.exchange.lag_ms = Some(20);
+    world.join(&[EVERY_MINUTE]);
+    world.run(4000);
+    world.conduct(0).lag = ms(6000);
+    world.exchange.lag_ms = Some(1001);
+    world.run(6300);
+    for delay_ms in [4500, 3000, 0] {
+        assert_eq!(told(&world.users[0]), []);
+        world.conduct(0).lag = ms(delay_ms);
+        world.run(600);
+    }
+    assert!(matches!(told(&world.users[0])[..], [(_, true)]));
+}
