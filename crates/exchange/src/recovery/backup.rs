@@ -20,6 +20,7 @@ use crate::consensus::LogCopy;
 use crate::file_set::FileSet;
 use crate::first_witnesses::OWN_RELAYS_FILE;
 use crate::holding::{Holder, Holding, seek};
+use crate::inventory::Inventory;
 use crate::operator::Operator;
 use crate::orders::OrderLink;
 use crate::recovery::backup_folder::{
@@ -340,6 +341,17 @@ impl Holder for OrderLink<'_> {
     }
 }
 
+/// The files that any of the members who answer holds.
+async fn held_by(nodes: &mut [OrderLink<'_>]) -> FileSet {
+    let mut held = FileSet::default();
+    for node in nodes {
+        if let Ok(inventory) = node.ask::<Inventory>(&Order::Inventory).await {
+            held = held.with(&inventory.held);
+        }
+    }
+    held
+}
+
 /// Asks the nodes in turn for each file that the archive lacks, and checks it against the view's head, or across a gap
 /// against the file at its edge. What they all said in an `earlier` run stands while one is silent. Returns how many
 /// files came, and those that are gone.
@@ -348,14 +360,16 @@ async fn fetch_missing(view: &View, nodes: &mut [OrderLink<'_>], earlier: &Gone)
     // Files that some member may have. They are no gap, so nothing before them is taken on a member's word.
     let mut unsure = FileSet::default();
     let stored = FileSet::from_iter(view.archive().files());
-    // They come newest first, so whatever follows an expired one of its kind has expired too.
+    let held = held_by(nodes).await;
+    // They come newest first, so nobody is owed what follows an expired one of its kind. But a member may still hold that, if
+    // the expired one lies in a gap.
     for id in view.archive().missing(view) {
         // A copy that cannot be stored ends the search, and the backup with it.
         let import = |bytes: Bytes| match view.archive().import_from_member(view, id, &bytes) {
             Err(ForestError::Io(error)) => Ok(Err(error)),
             checked => Ok(Ok(checked?)),
         };
-        let holding = if expired.contains(&id.kind) {
+        let holding = if expired.contains(&id.kind) && !held.contains(id) {
             Some(Holding::Expired)
         } else if unsure.contains(id.prover()) {
             None

@@ -228,6 +228,34 @@ fn a_recovery_refuses_a_gap_until_its_epochs_are_named_and_history_then_expires_
 
 #[test]
 #[ignore = "long"]
+fn a_backup_takes_what_members_hold_from_before_a_gap_that_is_past_their_retention() {
+    let mut cluster = start(1, Some(1), Vec::new());
+    let before = trade_for(&cluster, 2);
+    let (_, old) = back_up(&cluster, "old");
+    let page = trade_for(&cluster, 6);
+    assert_eq!(back_up(&cluster, "lost").0.unreleased, None);
+    eventually("the witnesses have deleted", || {
+        (1..3).all(|it| !witness_holds(&cluster, it, page + 2)).then_some(())
+    });
+    cluster.kill(&[0]);
+    cluster.witnesses[0].stop();
+    cluster.witnesses[0].wipe();
+    cluster.witnesses[0].start();
+    restore(&mut cluster, &[0], &old);
+    let accept_loss = refused(&cluster, &RecoverOptions::default());
+    cluster.recover_by(RecoverOptions { accept_loss, ..Default::default() });
+    cluster.recovered().unwrap();
+    keep_trading(cluster.open(&cluster.publisher_file(), "after", Start::NewTrades), 4);
+    assert!(cluster.history(0).contains_key(&trades(before)));
+
+    eventually("a backup releases all", || back_up(&cluster, "new").0.unreleased.is_none().then_some(()));
+    eventually("the member deletes again", || {
+        (!cluster.history(0).contains_key(&trades(before))).then_some(())
+    });
+}
+
+#[test]
+#[ignore = "long"]
 fn nor_does_it_go_on_unasked_if_most_witnesses_are_gone() {
     let mut cluster = start(1, None, Vec::new());
     let (_, backup) = back_up(&cluster, "backup");
