@@ -70,6 +70,7 @@ impl Cluster {
         let mut cluster = Self::stopped(&witnessed_by(nodes, &address));
         let witness = Fronted::start(&cluster, &address);
         cluster.fronted.insert(witness).denies_files.store(true, Ordering::SeqCst);
+        cluster.allow_loss();
         cluster
     }
 

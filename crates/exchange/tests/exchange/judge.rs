@@ -34,6 +34,8 @@ pub struct Judge {
     pub wanted: Option<(u64, Option<Arc<View>>)>,
     /// Whether the test loses signed epochs for good, so that a later timeline may sign them anew.
     pub may_branch: bool,
+    /// Whether it goes beyond the fault model, so that a recovery may give up acknowledged trades.
+    pub may_lose: bool,
     /// Whether a member's own log has one of the heads that such a timeline has replaced, and so passes it when it is applied.
     pub may_replay_lost: bool,
     /// The epochs that had ended at the loss and were not signed yet. That log may have their heads too.

@@ -38,20 +38,26 @@ impl Drop for RunningRecovery {
 }
 
 impl Cluster {
-    /// Starts `recover` in the background, in place of any that runs. It accepts any loss that is named to it, which the test
-    /// then judges.
+    /// Starts `recover` in the background, in place of any that runs. It accepts no loss, unless that is
+    /// [allowed](Self::allow_loss).
     pub fn recover(&self, without: &[&str]) {
         self.recover_with(without, &[]);
     }
 
-    /// The same, without these members.
+    /// From now on a recovery accepts any loss that is named to it, which the test then judges.
+    pub fn allow_loss(&self) {
+        self.judge.lock().may_lose = true;
+    }
+
+    /// Recovers without these members.
     pub fn recover_without(&self, members: &[NodeId]) {
         let addresses = Vec::from_iter(members.iter().map(|id| self.address(*id)));
         self.recover(&Vec::from_iter(addresses.iter().map(String::as_str)));
     }
 
-    /// The same, with a new witness in place of those that are given up.
+    /// Recovers with a new witness in place of those that are given up, and accepts the loss of what they had.
     pub fn recover_with_a_new_witness(&mut self, without: &[&str]) {
+        self.allow_loss();
         let mut new = self.own_relay();
         new.start();
         self.recover_with(without, &[&new.address]);
@@ -61,16 +67,11 @@ impl Cluster {
     pub fn recover_with(&self, without: &[&str], witnesses: &[&str]) {
         let [without, witnesses] =
             [without, witnesses].map(|all| all.iter().map(|it| it.to_string()).collect());
-        self.start_recovery(RecoverOptions { without, witnesses, ..Default::default() }, true);
+        self.recover_by(RecoverOptions { without, witnesses, ..Default::default() });
     }
 
-    /// It accepts no other loss than the options do.
-    pub fn recover_by(&self, options: RecoverOptions) {
-        self.start_recovery(options, false);
-    }
-
-    fn start_recovery(&self, mut options: RecoverOptions, accepts: bool) {
-        let operator = self.operator();
+    pub fn recover_by(&self, mut options: RecoverOptions) {
+        let (operator, accepts) = (self.operator(), self.judge.lock().may_lose);
         let waiting = Arc::<Mutex<String>>::default();
         let said = waiting.clone();
         let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
@@ -80,7 +81,7 @@ impl Cluster {
                 match ended.as_ref().err().and_then(|error| error.downcast_ref::<Loss>()).filter(|_| accepts)
                 {
                     Some(loss) => options.accept_loss.extend(loss.epochs()),
-                    None => return ended,
+                    None => return ended.inspect_err(|error| *said.lock() = format!("{error:#}")),
                 }
             }
         });
@@ -308,6 +309,7 @@ fn a_second_restore_of_one_backup_does_not_pass_for_a_branch_of_the_first() {
     cluster.stop_witnesses();
     scene.restart_relay();
     scene.restore(&ALL);
+    scene.cluster.allow_loss();
     scene.cluster.recover_with(&[&scene.cluster.witnesses[0].address], &[&scene.relay.listed]);
     let Recovered { serial, trades, first, .. } = scene.cluster.recovered().unwrap();
     assert_eq!((serial, trades, first), (3072, 10, Epoch(heads.len() as u64)));
@@ -340,6 +342,7 @@ fn an_interrupted_recovery_lets_no_old_key_sign_after_a_restart() {
     std::fs::remove_dir_all(scene.cluster.dir.path().join(&scene.relay.listed)).unwrap();
     scene.restart_relay();
     scene.cluster.judge.lock().may_branch = true;
+    scene.cluster.allow_loss();
     // The command cannot record a serial, so it gets no further than the halt.
     let draft = tickproof_disk::draft(&scene.cluster.dir.path().join("operator.toml"));
     std::fs::create_dir(&draft).unwrap();

@@ -296,6 +296,7 @@ fn older_than_a_key(relays: &[String]) -> (Cluster, Arc<View>) {
     ALL.into_iter().for_each(|id| put_back(&cluster, id));
     cluster.stop_witnesses();
     cluster.witnesses[0].wipe();
+    cluster.allow_loss();
     (cluster, view)
 }
 

@@ -188,6 +188,7 @@ impl Cluster {
 
     /// Restarts them with new disks, so that they can tell the members nothing.
     pub fn erase_witnesses(&mut self) {
+        self.allow_loss();
         self.stop_witnesses();
         self.witnesses.iter().for_each(Witness::wipe);
         self.start_witnesses();

@@ -160,6 +160,7 @@ fn nor_does_it_if_the_trades_that_would_make_it_have_expired() {
     let expired = FileId { kind: Kind::Trades, page: page - 1 };
     let damaged = FileId { kind: Kind::Page, page: page + 1 };
     *scene.relay.withheld.lock() = [(expired, Lack::Expired), (damaged, Lack::Missing)].into();
+    scene.cluster.allow_loss();
     scene.restore(&ALL);
     let Scene { cluster, backup, .. } = &scene;
     cluster.wait_until_all_serve();

@@ -316,6 +316,7 @@ fn a_relay_that_was_given_up_holds_no_restore_with_its_own_files_of_a_gap() {
     scene.lose(&ALL);
     let _stale = listening(&scene.cluster, 0);
     scene.relay.withheld.lock().insert(FileId { kind: Kind::Trades, page }, Lack::Expired);
+    scene.cluster.allow_loss();
     scene.restore(&ALL);
     let recovered = scene.cluster.recovered().unwrap();
     assert_eq!((recovered.trades, recovered.gap.len()), (10, 1));

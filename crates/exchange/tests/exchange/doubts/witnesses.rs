@@ -266,6 +266,8 @@ fn restore_without_the_added_witness(is_in_backup: bool, restored: &[NodeId]) ->
     cluster.stop_witnesses();
     cluster.witnesses[0].wipe();
     cluster.witnesses[0].start();
+    // Either the log or `operator.toml` names only that one.
+    cluster.allow_loss();
     for id in ALL {
         cluster.wipe(id);
         let restore =
