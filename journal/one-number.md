@@ -26,9 +26,25 @@ For the same reason it steps back from a witness that dies in the middle of a re
 
 ## What it costs
 
-A witness that was away catches up by replaying, which is slower than fetching files. By how much was not measured.
+A witness that was away catches up by replaying, which is slower than fetching files, and trades wait for that if another is down. [On busy cores](#a-witness-on-busy-cores) it is slower still.
 
 After a restore, the log has the number from the backup before the last. Witnesses then fetch the difference again before they confirm, unless a backup is made first. Carrying the newer number in the backup's folder was not built: members could then disagree, and the leader would refuse every witness that obeyed another.
+
+## A witness on busy cores
+
+Every node wrote its pages and fetched history at a niceness of 10. But a witness's journal waits for the page before last, and its word counts only once it has its files. So on busy cores a witness was level with the feed and still gave no word.
+With eight to ten fault tests at once on four shared cores, over a dozen ran out of their 60 s, with the members waiting for that word. Once the operator's own relays kept their priority in both threads, each of those passed, eight at once, in 18 to 40 s.
+
+Members still hand out past epochs at the low priority, and that bounds a replay if their cores are busy too. These are single runs of a debug build, with all six nodes of each of four networks and eight busy loops on four cores. The witness had missed 1,500 nearly empty epochs.
+
+| Whose threads were set to full priority by hand | Until a trade was acknowledged |
+|---|---|
+| Nobody's | 4.0 s |
+| The witness's | 4.0 s |
+| The members' | 5.7 s |
+| Both | 1.0 s |
+
+Under heavier load, with nobody's raised, 9,000 epochs took 44 s. Raising the members' side was not built: a replay at the full rate would then take a core from signing, and that cost was not measured.
 
 ## Wrong guesses
 
@@ -36,6 +52,7 @@ After a restore, the log has the number from the backup before the last. Witness
 - Members gave any caller 400 past epochs a second, at which a day's outage takes 36 minutes to replay. The operator's relays are no longer paced.
 - `release` first required a signing exchange, which by then included that witnesses confirm. That refused the one command which ends such a stall.
 - `--accept-loss` first ended every wait for the files that it named. With a wide range, that gave up files from a relay that was only busy.
+- A backup took all files before an expired one for expired. Members hold files before an accepted gap, so once the gap was past their retention no backup got those, and the number never advanced again. It now asks for each file that a member holds.
 - Keeping files that a start has no room to write again in memory, in place of exiting, looked better. But a file of a history that was given up could then be written over a true one.
 
 ## Not ended

@@ -18,7 +18,7 @@ use crate::node::Node;
 use crate::pace::{now, sleep_until};
 use crate::scrub;
 use crate::serve::Door;
-use crate::wire::credentials::{Credentials, Revocation};
+use crate::wire::credentials::{Credentials, Holder, Revocation};
 use crate::wire::{Keepers, Parcel, SignedLineup, Stored};
 
 /// The least time between an exchange node's nonce roots.
@@ -52,7 +52,7 @@ impl Server {
         on_root: impl Fn(Nonce) + Send + Sync + 'static,
     ) -> io::Result<Self> {
         std::fs::create_dir_all(dir)?;
-        let server = Self::new(Node::new(file, dir, limits, Some(credentials)))?;
+        let server = Self::run(Node::new(file, dir, limits, Some(credentials)), true)?;
         let node = server.node.clone();
         node.standing.lock().depth = Some(0);
         server.live.handle().spawn(async move {
@@ -69,10 +69,17 @@ impl Server {
         Ok(server)
     }
 
+    /// Starts a relay's server. A witness counts only once it has caught up and fetched its files, so trades may be waiting for
+    /// its history.
     pub(crate) fn new(node: Node) -> io::Result<Self> {
+        let is_own = node.credentials.as_ref().is_some_and(|it| it.certificate.holder == Holder::Operator);
+        Self::run(node, !is_own)
+    }
+
+    fn run(node: Node, history_gives_way: bool) -> io::Result<Self> {
         let (node, live, history) =
             (Arc::new(node), Background::start("feed")?, Background::start("feed-history")?);
-        history.handle().spawn(async { give_way() });
+        history_gives_way.then(|| history.handle().spawn(async { give_way() }));
         let stored = node.clone();
         history.handle().spawn(async move { stored.roster.store().await });
         history.handle().spawn(scrub::run(node.clone()));

@@ -129,3 +129,28 @@ fn recover_names_a_gap_and_salvage_prints_the_trades_from_before_it() {
     let flags = Vec::from_iter(["salvage"].into_iter().chain(paths.iter().map(|it| it.to_str().unwrap())));
     assert_eq!(network.operate(&flags).succeeds().stdout().lines().count(), 100);
 }
+
+/// On busy cores a thread that gives way gets a tenth of another's share, and acknowledgements wait for a witness's files.
+#[test]
+#[ignore = "long"]
+fn a_witness_stores_and_fetches_history_at_full_priority() {
+    let network = Network::with(|spec| (spec.relays, spec.epoch_ms) = (1, 20));
+    // Whether the threads that write pages and that fetch history give way.
+    let give_way = |node| {
+        let process = PathBuf::from(format!("/proc/{}", network.node(node).pid));
+        let nice = |dir: PathBuf| -> Option<(String, i32)> {
+            let stat = fs::read_to_string(dir.join("stat")).ok()?;
+            let (name, rest) = stat.split_once('(')?.1.rsplit_once(") ")?;
+            Some((name.into(), rest.split(' ').nth(16)?.parse().ok()?))
+        };
+        let threads = Vec::from_iter(
+            fs::read_dir(process.join("task")).unwrap().filter_map(|it| nice(it.unwrap().path())),
+        );
+        let own = nice(process).unwrap().1;
+        ["archive", "feed-history"].map(|name| threads.iter().find(|it| it.0 == name).unwrap().1 > own)
+    };
+    network.pass_pages(3);
+    publish(&network, "only");
+    wait_until("a listed relay's give way", || give_way(Node::Relay(0)) == [true; 2]);
+    assert_eq!(give_way(Node::Witness(0)), [false; 2]);
+}

@@ -109,6 +109,8 @@ struct Stored {
 impl Tail {
     /// Moves the forest on as far as the folder goes.
     pub fn open(location: Location, forest: &mut Forest, is_own: bool) -> io::Result<Arc<Self>> {
+        // Before the forest writes a page, so that it does so at full priority.
+        let flusher = is_own.then(|| forest.flusher());
         let tail = unless_own(is_own, read(&location))?;
         if let Some(Err(error)) = (!tail.is_empty()).then(|| follow(&tail, forest)) {
             tracing::warn!(%error, "the open page is damaged, and is fetched again");
@@ -117,7 +119,7 @@ impl Tail {
         forest.spare_outages();
         let journal = unless_own(is_own, journal::load(&location))?;
         unless_own(is_own, forest.replay(journal))?;
-        Ok(Arc::new(Self { location, flusher: is_own.then(|| forest.flusher()), stored }))
+        Ok(Arc::new(Self { location, flusher, stored }))
     }
 
     /// Where the stored tail ends.

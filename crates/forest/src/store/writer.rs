@@ -5,8 +5,8 @@
 
 use std::io;
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
+use std::sync::{Arc, Once};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
@@ -30,6 +30,7 @@ const SLOW: Duration = Duration::from_secs(3);
 
 /// Writing a busy page takes a core for as long as an epoch lasts, and begins just as the page's last epoch, which is the
 /// slowest, is to be served. It has until the next page ends, so it yields even to a relay's live threads.
+/// But not once a [`Flusher`] exists, since acknowledgements then wait for it.
 #[cfg(target_os = "linux")]
 const WRITING_NICENESS: i32 = 10;
 
@@ -92,6 +93,7 @@ struct Backlog {
     flushing: bool,
     /// Somebody has waited for the pages before this one.
     hurried_pages: u64,
+    has_flusher: bool,
     /// Whether the last sync has failed.
     has_failed: bool,
     closed: bool,
@@ -153,6 +155,7 @@ impl Writer {
     }
 
     pub fn flusher(&self) -> Flusher {
+        self.shared.backlog.lock().has_flusher = true;
         Flusher(self.shared.clone())
     }
 
@@ -189,12 +192,11 @@ impl Drop for Writer {
 
 impl Shared {
     fn write_all(&self, queue: &Receiver<Job>) {
-        // Elsewhere it would apply to the whole process.
-        #[cfg(target_os = "linux")]
-        let _ = rustix::process::nice(WRITING_NICENESS);
+        let first_page = Once::new();
         while let Some(job) = self.next_job(queue) {
             match job {
                 Job::Write(view) => {
+                    first_page.call_once(|| self.give_way());
                     self.changed.wait_while(&mut self.backlog.lock(), |backlog| backlog.fills(1));
                     self.note(self.write(view));
                     self.backlog.lock().unwritten.remove(0);
@@ -213,6 +215,15 @@ impl Shared {
         self.write_again();
         self.backlog.lock().closed = true;
         self.changed.notify_all();
+    }
+
+    /// No thread can take a priority back, so this is decided once.
+    fn give_way(&self) {
+        if !self.backlog.lock().has_flusher {
+            // Elsewhere it would apply to the whole process.
+            #[cfg(target_os = "linux")]
+            let _ = rustix::process::nice(WRITING_NICENESS);
+        }
     }
 
     /// Tries the unwritten files again while it waits.
