@@ -102,9 +102,9 @@ impl NodeFile {
         };
         match check_count(first.present.len(), self.members.values().map(|it| &it.feed)) {
             Err(error) if is_needed() => Err(anyhow!(
-                "{error}. Nothing was changed, so the earlier release still starts. For each missing one, run `tickproof \
-                 relays issue --own --out FILE HOST:PORT` and start a relay there with FILE. Then name them all on the first \
-                 line of every node.toml: witnesses = [\"HOST:PORT\", ...]"
+                "{error}. Nothing was changed. For each missing one, run `tickproof relays issue --own --out FILE HOST:PORT`, \
+                 which needs no running member, and start a relay there with FILE. Then name them all on the first line of \
+                 every node.toml: witnesses = [\"HOST:PORT\", ...]"
             )),
             _ => Ok(first),
         }
