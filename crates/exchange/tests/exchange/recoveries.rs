@@ -404,7 +404,7 @@ fn rolled_back() -> Cluster {
     cluster.stop_witnesses();
     let signed = cluster.judge.lock().heads.len();
     start_all(&mut cluster);
-    cluster.wait_until_any_says(&format!("no answer from {}", cluster.witnesses[0].address));
+    cluster.wait_until_any_says(&cluster.witnesses[0].address);
     assert_eq!(cluster.judge.lock().heads.len(), signed);
     cluster
 }
@@ -429,29 +429,19 @@ fn giving_that_witness_up_starts_a_timeline() {
 
 #[test]
 #[ignore = "long"]
-fn a_cold_start_waits_for_every_witness_until_it_is_removed_and_for_no_listed_relay() {
+fn a_cold_start_waits_for_most_witnesses_and_for_no_listed_relay() {
     let relays = (0..3).map(|_| fresh_addresses().address).collect();
     let mut cluster = Cluster::running(&Topology { relays, ..topology(3, 3) });
     cluster.stream("a").publish(5);
+    cluster.witnesses[1..].iter_mut().for_each(|witness| witness.stop());
+    cluster.kill(&ALL);
+    start_all(&mut cluster);
     let silent = cluster.witnesses[2].address.clone();
-    let start_from_cold = |cluster: &mut Cluster| {
-        cluster.witnesses[2].stop();
-        cluster.kill(&ALL);
-        start_all(cluster);
-    };
-    start_from_cold(&mut cluster);
-    cluster.wait_until_any_says(&format!("no answer from {silent}"));
-    let remove = |cluster: &Cluster| {
-        cluster.runtime.block_on(cluster.operator().change_witnesses(None, Some(&silent)))
-    };
-    assert!(remove(&cluster).unwrap_err().to_string().contains("only while the exchange takes trades"));
+    cluster.wait_until_any_says(&silent);
+    let removal = cluster.runtime.block_on(cluster.operator().change_witnesses(None, Some(&silent)));
+    assert!(removal.unwrap_err().to_string().contains("only while the exchange takes trades"));
     cluster.assert_halted();
-    cluster.wait_until_any_says(&format!("no answer from {silent}"));
-    cluster.witnesses[2].start();
-    cluster.wait_until_all_serve();
-
-    remove(&cluster).unwrap();
-    start_from_cold(&mut cluster);
+    cluster.witnesses[1].start();
     cluster.wait_until_all_serve();
     assert_eq!(cluster.status(0).key_serial, 1);
     cluster.finish(5);

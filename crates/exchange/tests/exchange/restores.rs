@@ -10,7 +10,7 @@ use tickproof_feed::wire::Request;
 use tickproof_forest::{FileId, Forest, Kind, PAGE_EPOCHS, Retention, View};
 use tickproof_publisher::{Publisher, Start};
 
-use crate::cluster::{Cluster, PATIENCE, copy_folder, eventually, fresh_addresses, topology};
+use crate::cluster::{Cluster, PATIENCE, QUIET, copy_folder, eventually, fresh_addresses, topology};
 use crate::machine::names;
 use crate::relay::{Relay, relay_with_checkpoint, stalling_relay, stuck_relay};
 
@@ -210,6 +210,8 @@ fn a_head_that_only_a_witness_shows_is_kept_although_a_majority_builds_another()
     stream.send(5);
     cluster.wait_for_reason(leader, "has built another head");
     let newest = cluster.status(leader).next_epoch + 1;
+    // A later start keeps only the epochs that a majority has closed, and the witness has marked.
+    std::thread::sleep(QUIET / 3);
     // The leader's log ends up the longest, so it leads again.
     cluster.stop(b);
     stream.assert_unacknowledged();
