@@ -167,7 +167,7 @@ impl Follower {
 
         let server = Server::new(Node::new(&file, &dir, limits, credentials))?;
         let (node, history, followers) = (&server.node, server.history.handle(), server.door.links.clone());
-        let _register = Keeper::start(&server, location.disk.clone())?;
+        let _register = Keeper::start(&server, location.disk.clone(), file.lowest_serial)?;
         node.standing.lock().floor =
             floor.into_iter().chain(latest.as_deref().map(KeyedHead::of)).max_by_key(|head| head.epoch());
         node.standing.lock().synced_end = is_own.then(|| tail.end());

@@ -25,12 +25,14 @@ use crate::wire::{self, MAX_REQUEST_BYTES, frame, invalid, unframe};
 
 const FILE: &str = "register";
 
-/// Connections that have made a genuine offer. A leader has one, and a starting member or a recovery another.
+/// Connections whose first offer has changed the register. A leader has one, and a starting member or a recovery another.
 const CONNECTIONS: usize = 32;
 
 /// Keeps one witness's register.
 pub(crate) struct Keeper {
     feed: Feed,
+    /// Earlier keys are retired. A new register has no mark to show that.
+    lowest_serial: u32,
     credentials: Credentials,
     place: Place,
     /// Locked for the whole of a change. It is empty while the file cannot be opened.
@@ -46,6 +48,7 @@ impl Keeper {
     pub(crate) fn start(
         Server { node, door, .. }: &Server,
         disk: Arc<dyn Disk>,
+        lowest_serial: u32,
     ) -> io::Result<Option<Background>> {
         let own = node.credentials.clone().filter(|it| it.certificate.holder == Holder::Operator);
         let Some(credentials) = own else { return Ok(None) };
@@ -53,7 +56,7 @@ impl Keeper {
         let place = Place { path: node.dir.join(FILE), disk, feed_id: feed.id };
         let (thread, connections) = (background.handle().clone(), Room::new(CONNECTIONS));
         let (stored, synced) = Default::default();
-        let keeper = Self { feed, credentials, place, stored, synced, thread, connections };
+        let keeper = Self { feed, lowest_serial, credentials, place, stored, synced, thread, connections };
         // After a failure, each offer tries again.
         keeper.take(None).ok();
         door.register.get_or_init(|| keeper.into());
@@ -68,7 +71,7 @@ impl Keeper {
     }
 
     /// Answers a connection's `first` frame, which only a witness has a `keeper` for. A stranger gets one answer, on the
-    /// caller's thread. Only a genuine offer leads to the register's own.
+    /// caller's thread. Anybody can read an offer and repeat it, so only one that changes the register leads to its own thread.
     pub(crate) async fn admit(
         keeper: Option<Arc<Self>>,
         mut socket: TcpStream,
@@ -78,7 +81,7 @@ impl Keeper {
         let Some(keeper) = keeper else { return send(&mut socket, Err(Refusal::NoWitness)).await };
         let mut keyring = Keyring::new(keeper.feed, 0);
         let call = match keeper.check(&first, &mut keyring)? {
-            Ok(call) if call.offer.is_some() => call,
+            Ok(call) if call.offer.as_ref().is_some_and(|offer| keeper.is_news(offer)) => call,
             call => {
                 let read = |call: Call| Ok(keeper.attest(&call.challenge, keeper.read()?));
                 return send(&mut socket, call.and_then(read)).await;
@@ -99,10 +102,17 @@ impl Keeper {
         mut keyring: Keyring,
     ) -> io::Result<()> {
         socket.set_nodelay(true)?;
+        // Another connection may have brought the same offer meanwhile.
+        let stays = call.offer.as_ref().is_some_and(|offer| self.is_news(offer));
         loop {
             // This thread has nothing to do that need not wait for the sync.
             let taken = self.take(call.offer.as_ref());
             send(&mut socket, taken.map(|register| self.attest(&call.challenge, register))).await?;
+            if !stays {
+                return Ok(());
+            }
+            // A caller that sends many calls at once must not hold up the leader's.
+            tokio::task::yield_now().await;
             call = match self.check(&wire::read_frame(&mut socket, MAX_REQUEST_BYTES).await?, &mut keyring)? {
                 Ok(call) => call,
                 Err(refusal) => return send(&mut socket, Err(refusal)).await,
@@ -117,8 +127,18 @@ impl Keeper {
         Ok(match unframe::<Call>(frame).map_err(invalid)? {
             call if call.feed_id != self.feed.id => Err(Refusal::OtherFeed),
             call if call.offer.as_ref().is_some_and(|it| !it.is_genuine(keyring)) => Err(Refusal::Forged),
-            call => Ok(call),
+            // It is still shown the register, from which members that were rolled back learn of that.
+            call => {
+                Ok(Call { offer: call.offer.filter(|it| it.as_ref().serial >= self.lowest_serial), ..call })
+            }
         })
+    }
+
+    fn is_news(&self, offer: &SignedOffer) -> bool {
+        let Ok(before) = self.read() else { return true };
+        let mut after = before.clone();
+        after.take(offer);
+        after != before
     }
 
     fn read(&self) -> Result<Register<SignedOffer>, Refusal> {

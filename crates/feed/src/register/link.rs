@@ -6,6 +6,7 @@
 use std::io;
 use std::time::Duration;
 
+use futures_util::future::OptionFuture;
 use tickproof_core::{Digest, Feed, Keyring};
 use tickproof_protocol::Address;
 use tokio::time::timeout;
@@ -85,8 +86,8 @@ pub enum LinkError {
     Forged,
 }
 
-/// The way to one witness's register. It connects when needed. The witness closes a connection that has only read, or that is
-/// idle for [`wire::SILENCE`].
+/// The way to one witness's register. It connects when needed. The witness closes a connection whose first call has changed
+/// nothing, or that is idle for [`wire::SILENCE`].
 pub struct Link {
     address: String,
     keyring: Keyring,
@@ -103,10 +104,11 @@ impl Link {
     pub async fn call(&mut self, offer: Option<&SignedOffer>) -> Result<Shown, LinkError> {
         let (feed, challenge) = (*self.keyring.feed(), Digest(rand::random()));
         let call = frame(&Call { version: VERSION, feed_id: feed.id, challenge, offer: offer.cloned() });
-        let (socket, register, attestation) = match self.socket.take() {
-            Some(socket) => exchange(socket, &call).await?,
-            None => self.open(&[&PREAMBLE[..], &call].concat()).await?,
-        };
+        let (socket, register, attestation) =
+            match OptionFuture::from(self.socket.take().map(|it| exchange(it, &call))).await {
+                None | Some(Err(LinkError::Io(_))) => self.open(&[&PREAMBLE[..], &call].concat()).await?,
+                Some(answer) => answer?,
+            };
         let author = attestation.author(&feed, &statement(&challenge, &register));
         author
             .filter(|it| it.holder == Holder::Operator && it.address == wire::endpoint(&self.address))

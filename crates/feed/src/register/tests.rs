@@ -10,7 +10,7 @@ use tickproof_core::{Digest, Epoch, Feed, FeedFile, PublicKey, RootKey, Signer, 
 use tickproof_disk::Disk;
 
 use super::*;
-use crate::{Config, Credentials, Follower, Holder};
+use crate::{Config, Credentials, Follower, Holder, wire};
 
 const ROOT: [u8; 32] = [1; 32];
 
@@ -133,6 +133,25 @@ async fn a_witness_cannot_show_a_term_that_the_exchange_never_signed() {
     let term = Some(SignedOffer::new(&feed(), &signer([9; 32], 1), (7, 0), None));
     file::Stored::open(&place).unwrap().store(&place, Register { identity: 1, term, mark: None }).unwrap();
     assert!(matches!(Witness::start(&dir).link.call(Some(&raise(1, 5))).await, Err(LinkError::Forged)));
+}
+
+#[tokio::test]
+async fn a_stranger_that_repeats_an_offer_gets_one_answer_and_a_leader_that_does_goes_on() {
+    let dir = TempDir::new().unwrap();
+    let mut witness = Witness::start(&dir);
+    let shown = witness.offer(raise(1, 5)).await;
+    let (offer, challenge) = (Some(raise(1, 5)), Digest::default());
+    let call = wire::frame(&link::Call { version: link::VERSION, feed_id: feed().id, challenge, offer });
+    let mut stranger = tokio::net::TcpStream::connect(&witness.address).await.unwrap();
+    let mut is_answered = async |call: &[u8]| {
+        wire::write_frame(&mut stranger, call).await.is_ok()
+            && wire::read_frame(&mut stranger, wire::MAX_REQUEST_BYTES).await.is_ok()
+    };
+    assert!(is_answered(&[&PREAMBLE[..], &call].concat()).await && !is_answered(&call).await);
+
+    witness.link = Link::new(&feed(), &witness.address);
+    assert_eq!(witness.offer(raise(1, 5)).await, shown);
+    assert!(witness.offer(mark(1, 5, 10, None)).await.mark.is_some());
 }
 
 #[tokio::test]
