@@ -268,7 +268,7 @@ fn they_go_on_once_it_answers_without_a_log() {
 
 #[test]
 #[ignore = "long"]
-fn no_restart_passes_over_a_running_member_that_refuses_this_one_as_replaced() {
+fn no_recovery_passes_over_a_running_member_that_refuses_this_one_as_replaced() {
     let mut cluster = Cluster::start(1);
     let (backup, mut operator) = (cluster.dir.path().join("backup"), cluster.operator());
     cluster.runtime.block_on(operator.backup(&backup)).unwrap();
@@ -283,6 +283,7 @@ fn no_restart_passes_over_a_running_member_that_refuses_this_one_as_replaced() {
     cluster.runtime.block_on(tickproof_exchange::restore(&cluster.node_file(0), &backup)).unwrap();
     std::fs::write(cluster.data_dir(0).join("lineup.bin"), lineup).unwrap();
     cluster.restart(0);
+    cluster.recover_without(&[1]);
     let (began, term) = (Instant::now(), cluster.status(0).term);
     eventually("any grace is over", || (began.elapsed().as_secs() >= 5).then_some(()));
     assert_eq!(cluster.status(0).term, term, "it has gone on");
