@@ -41,11 +41,11 @@ Snapshots cost no state at all, since the latest possible snapshot is the worst.
 | Question | Chosen | Not chosen, and why |
 |---|---|---|
 | Who signs a term | The signing key. The root key certifies it, its serial gives the timeline, and every `node.toml` of 0.5.0 can open it | A member's TLS certificate. Witnesses do not know that authority, so an upgrade would have needed new files for every node |
-| A key that has leaked | A witness refuses keys before that of its mark | Refusing keys before that of its term. A starting member may sign with a key that is never committed |
+| A key that has leaked | A witness refuses keys before that of its mark, and those that its `feed.toml` has retired | Refusing keys before that of its term. A starting member may sign with a key that is never committed |
 | Where the hash begins | At the first `Seats` entry | At the snapshot: members of 0.5.0 made theirs at different entries. At each term: two histories can share a term's entries |
 | Whether a term can be raised twice | Yes, so a lost answer needs no election. The named mark already tells two leaders of one term apart | Only once, which also would not stop a leader that is restored with its memory |
 | The register's file | Four blocks, changed in place with one sync | Replacing it, which takes two syncs, needs room, and waits for the file system's journal. Two blocks, with which a damaged one passes for a torn write and the register goes back unnoticed |
-| The register's link | Its own, which reaches the register's thread only after a genuine offer | The feed's calls, which run at low priority and share their allowance with every stranger |
+| The register's link | Its own, which reaches the register's thread only with an offer that changes it | The feed's calls, which run at low priority and share their allowance with every stranger |
 | When to mark | After the `Seal` is committed | When it is proposed. That would hide one more commit, but a mark could then name an entry that intact disks lose |
 
 ## What it costs
@@ -71,6 +71,12 @@ Release builds at the full rate, against 0.5.0 itself, are still to be compared.
 - The check on applied entries was first meant for the log's truncation. openraft never gets there: it takes any entry at or below its commit index for a match. The check is now on the leader's requests.
 - A leader that had been shown a rollback asked anew every half second. If only one witness held the other history's mark, it signed an epoch whenever the other two answered first. That was safe and useless, so the proof now stands for the rest of the term.
 - Marks of earlier timelines were first ignored by the key's timeline. But the 1,024th rotation changes that without a recovery, so the log keeps the timeline of its last recovery.
+- The marks of a majority seemed to show whether an epoch may have been signed. But a start from cold can forget a `Record`, which no mark covers. If one witness had forgotten the mark too, a second never had it and the third was slow, `Restart` built that epoch anew, and it was signed twice.
+  A leader now rebuilds only once every witness has shown its register, and the model checks that.
+- A genuine offer seemed proof of a leader, but anybody can read one from the register and repeat it. With 28 such connections at each of two witnesses, heads came 136 ms after their epochs' ends at the median, where 8 ms was usual.
+- Terms from 2^62 on counted as closed, and a leader campaigned above any other. So one offer of 2^62 - 1 under a stolen key raised Raft's term to where no witness confirmed anything, in any later timeline too.
+  A fixed limit only moves that edge. The limit is now the generation of a century from the present, which rises faster than elections do.
+- A recovery waited for ever if one witness was erased and another given up, since neither kind alone was a majority. They now count together.
 
 ## What is weaker
 

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use tickproof_feed::register::{Shown, SignedOffer};
 use tickproof_feed::wire::endpoint;
 
+use super::generation::{FALSE_TERM, is_reachable};
 use super::local::Consensus;
 use super::trail::OwnLog;
 use super::types::LogId;
@@ -50,7 +51,7 @@ impl Consensus {
             let shown = answers.iter().filter_map(|(at, it)| Some((at.clone(), *it.as_ref().ok()?)));
             let is_fenced = |shown: &(_, Shown)| shown.1.term >= offer.map(|it| it.as_ref().term);
             let shown = Vec::from_iter(shown.filter(is_fenced));
-            highest_term(&trail, &seats, &awaited, &shown).map_err(|obstacle| match obstacle {
+            let highest = highest_term(&trail, &seats, &awaited, &shown).map_err(|obstacle| match obstacle {
                 Obstacle::Silent(silent) => anyhow!(
                     "that needs all of them, and so waits for {}{}. If a witness is gone for good, pass only its address to \
                      `tickproof recover --without`",
@@ -60,7 +61,9 @@ impl Consensus {
                 Obstacle::TooFew => anyhow!("too few witnesses have kept their registers to tell"),
                 Obstacle::Closed => anyhow!("a recovery has ended this log's timeline"),
                 Obstacle::Lacks => anyhow!("the witnesses have recorded entries that no member which answers has"),
-            })
+            })?;
+            ensure!(is_reachable(highest, self.dialer.host.wall_ns()), FALSE_TERM);
+            Ok(highest)
         };
         // Reading first spares a working leader that this node cannot hear, since that has set later marks.
         let term = judge(None).await?.max(above) + LEAP;

@@ -34,6 +34,16 @@ const LOOK_AGAIN: Duration = Duration::from_millis(250);
 const RESTORED_WITHOUT: &str = "the other members were restored from before this node joined, and have not gone on yet; \
     their status says what to do";
 
+pub(crate) const FALSE_TERM: &str = "a witness holds a term that no election can have reached, so a signing key was stolen. \
+    Run `tickproof recover`";
+
+/// Whether members can have reached this term, however wrong the clock that shows `now_ns`. Raft's terms never fall, so members
+/// that went above any other could use them all up, for every later timeline too.
+pub(crate) fn is_reachable(term: u64, now_ns: u64) -> bool {
+    const CENTURY_S: u64 = 100 * 365 * 86_400;
+    term >> ELECTION_BITS <= now_ns / 1_000_000_000 + CENTURY_S
+}
+
 pub(super) fn generation(entry: Option<LogId>) -> u64 {
     entry.map_or(0, |entry| entry.leader_id.term >> ELECTION_BITS)
 }

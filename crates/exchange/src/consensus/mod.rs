@@ -28,7 +28,7 @@ mod types;
 
 pub(crate) use self::copy::LogCopy;
 pub(crate) use self::folder::{Folder, unwrap, wrap};
-pub(crate) use self::generation::ELECTION_BITS;
+pub(crate) use self::generation::{ELECTION_BITS, FALSE_TERM, is_reachable};
 pub(crate) use self::handover::Need;
 pub(crate) use self::local::{Consensus, MAX_LOG_BYTES, Term};
 pub(crate) use self::mark::Mark;

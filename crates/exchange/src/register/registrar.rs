@@ -10,12 +10,12 @@ use futures_util::stream::FuturesUnordered;
 use tickproof_core::{Epoch, Signer, Timeline};
 use tickproof_feed::register::{self, Link, LinkError, Mark, Offer, Shown, SignedOffer};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::marks::Obstacle;
 use super::rules::{Seats, Verdict, judge};
 use crate::command::Command;
-use crate::consensus::{Term, Trail};
+use crate::consensus::{FALSE_TERM, Term, Trail, is_reachable};
 use crate::recovery::state::Recovery;
 use crate::recovery::take_back::commit;
 
@@ -30,6 +30,9 @@ const STALL_TIME: Duration = Duration::from_secs(1);
 
 /// How long a leader that cannot go on stays so before it asks anew.
 const STUCK_TIME: Duration = Duration::from_millis(500);
+
+/// How long the other witnesses have to show their marks at a start from cold, once most have.
+const OTHERS_TIME: Duration = Duration::from_millis(200);
 
 type Answer = (String, Link, Offer, Result<Shown, LinkError>);
 
@@ -61,7 +64,7 @@ impl<'a> Registrar<'a> {
         Self { node, term, trail, witnesses, calls, moved_at: Instant::now() }
     }
 
-    /// Raises the term at most witnesses and checks their marks, unless the log is halted. Says whether they have marked an
+    /// Raises the term at most witnesses and checks their marks, unless the log is halted. Says whether they may have marked an
     /// epoch whose head is not recorded, which a lost log may have recorded. Gives `None` at an obstacle that outlasts `patience`,
     /// and goes on from there at the next call.
     pub(crate) async fn fence(&mut self, patience: Duration) -> Result<Option<bool>> {
@@ -75,9 +78,19 @@ impl<'a> Registrar<'a> {
             }
             self.wait().await;
         }
-        let (recorded, trail) = (self.node.ledger.lock().recorded.end, self.trail.borrow());
-        let marks = self.witnesses.values().filter_map(|it| it.shown?.mark);
-        Ok(Some(marks.filter_map(|mark| trail.closed_at(mark.index)).any(|closed| closed > recorded)))
+        let hear_the_others = async {
+            while self.witnesses.values().any(|it| it.shown.is_none() && it.failure.is_none()) {
+                self.wait().await;
+            }
+        };
+        timeout(OTHERS_TIME, hear_the_others).await.ok();
+        let shown = self.shown(|_| true);
+        let (recorded, may_hide_a_mark) = {
+            let ledger = self.node.ledger.lock();
+            (ledger.recorded.end, !ledger.is_halted() && !ledger.seats.have_all(&shown))
+        };
+        let mut closed = shown.iter().filter_map(|(_, it)| self.trail.borrow().closed_at(it.mark?.index));
+        Ok(Some(may_hide_a_mark || closed.any(|closed| closed > recorded)))
     }
 
     /// Does the same, and then marks the log as it grows. It ends only with an error, once this term is of no more use.
@@ -119,6 +132,9 @@ impl<'a> Registrar<'a> {
         let (is_clear, held) = match verdict {
             Verdict::Outranked(higher) if higher.ends(term.timeline) => {
                 return self.stop(SUPERSEDED.into()).await;
+            }
+            Verdict::Outranked(higher) if !is_reachable(higher.number, self.node.dialer.host.wall_ns()) => {
+                return self.stop(FALSE_TERM.into()).await;
             }
             Verdict::Outranked(higher) => {
                 self.node.consensus.campaign_above(higher.number).await?;
@@ -213,7 +229,11 @@ impl<'a> Registrar<'a> {
         term: register::Term,
         due: u64,
     ) -> Option<Obstacle> {
-        if let Some(lost) = seats.lost(shown) {
+        let is_gone = |address: &String| {
+            self.node.relays.is_given_up(address)
+                && self.witnesses.get(address).is_some_and(|it| it.failure.is_some())
+        };
+        if let Some(lost) = seats.lost(shown, is_gone) {
             return Some(Obstacle::Lost(format!(
                 "the registers of {} are lost, so the witnesses cannot show that the members' disks are the newest. Start those \
                  witnesses with their former folders, or run `tickproof recover`",

@@ -52,10 +52,18 @@ impl<A: PartialEq + Clone> Seats<A> {
         !self.0.is_empty() && self.0.iter().all(|set| 2 * set.iter().filter(counts).count() > set.len())
     }
 
-    /// The witnesses whose registers were erased, if too few are left for any majority.
-    pub(crate) fn lost(&self, shown: &[(A, Shown)]) -> Option<Vec<A>> {
+    /// Whether every one has shown its register. Only then is a mark that most have held sure to be among those, since one of
+    /// its holders may have forgotten it.
+    pub(crate) fn have_all(&self, shown: &[(A, Shown)]) -> bool {
+        self.addresses().all(|address| shown.iter().any(|(at, _)| at == address))
+    }
+
+    /// The witnesses whose registers were erased or that are gone, if too few are left for any majority.
+    pub(crate) fn lost(&self, shown: &[(A, Shown)], is_gone: impl Fn(&A) -> bool) -> Option<Vec<A>> {
         let is_lost = |(address, identity): &&Seat<A>| {
-            identity.is_none() || shown.iter().any(|(at, it)| at == address && Some(it.identity) != *identity)
+            identity.is_none()
+                || is_gone(address)
+                || shown.iter().any(|(at, it)| at == address && Some(it.identity) != *identity)
         };
         let lost = |set: &Vec<Seat<A>>| Vec::from_iter(set.iter().filter(is_lost).map(|(at, _)| at.clone()));
         self.0

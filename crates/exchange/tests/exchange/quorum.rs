@@ -1,9 +1,34 @@
 //! Trading needs most of the witnesses that the log names, and nobody else.
 
+use std::time::Duration;
+
+use tickproof_core::{Epoch, PublicKey, RootKey, Signer};
 use tickproof_exchange::{RecoverOptions, Topology};
+use tickproof_feed::register::{Link, Shown, SignedOffer};
 
 use crate::cluster::{Cluster, eventually, fresh_addresses, topology};
 use crate::witnesses::Witness;
+
+impl Cluster {
+    pub fn register(&self, witness: usize) -> Shown {
+        self.offer(witness, None)
+    }
+
+    fn offer(&self, witness: usize, offer: Option<&SignedOffer>) -> Shown {
+        let mut link = Link::new(&self.feed_file().feed, &self.witnesses[witness].address);
+        self.runtime.block_on(link.call(offer)).unwrap()
+    }
+
+    /// What a thief of the first signing key can offer.
+    fn false_term(&self, number: u64) -> SignedOffer {
+        let (feed, secrets) = (self.feed_file().feed, self.dir.path().join("operator.toml"));
+        let secrets: toml::Table = std::fs::read_to_string(secrets).unwrap().parse().unwrap();
+        let root = secrets["root_key"].as_str().unwrap();
+        let root = std::array::from_fn(|at| u8::from_str_radix(&root[2 * at..][..2], 16).unwrap());
+        let key = RootKey::new(&root).delegate(&feed, 1, PublicKey::of(&[7; 32]), Epoch(0), Epoch(1));
+        SignedOffer::new(&feed, &Signer::new(&[7; 32], key).unwrap(), (number, 0), None)
+    }
+}
 
 fn change(cluster: &Cluster, add: Option<&str>, remove: Option<&str>) -> Result<usize, String> {
     let changed = cluster.runtime.block_on(cluster.operator().change_witnesses(add, remove));
@@ -133,4 +158,53 @@ fn a_file_needs_three_witnesses_with_an_archive_unless_the_members_are_on_loopba
     ] {
         assert_eq!([load("x.example.com", relays), load("127.0.0.1", relays)], [far, near], "{relays}");
     }
+}
+
+#[test]
+#[ignore = "long"]
+fn a_recovery_ends_the_stall_when_one_witness_is_erased_and_another_is_gone() {
+    let mut cluster = Cluster::with_witnesses(3, 3);
+    cluster.stream("a").publish(5);
+    let gone = cluster.witnesses.remove(2).address.clone();
+    cluster.witnesses[1].stop();
+    cluster.witnesses[1].wipe();
+    cluster.witnesses[1].start();
+    cluster.wait_until_any_says(&gone);
+    cluster.recover_with_a_new_witness(&[&gone]);
+    cluster.recovered();
+    cluster.stream("b").publish(5);
+    cluster.finish(10);
+}
+
+#[test]
+#[ignore = "long"]
+fn a_recovery_outranks_any_term_that_a_thief_of_the_key_has_set() {
+    for number in [(1 << 62) - 1, u64::MAX] {
+        let mut cluster = Cluster::with_witnesses(3, 3);
+        cluster.stream("a").publish(5);
+        cluster.offer(1, Some(&cluster.false_term(number)));
+        cluster.wait_until_any_says("`tickproof recover`");
+        cluster.recover(&[]);
+        cluster.recovered();
+        cluster.stream("b").publish(5);
+        let [leader, _, dead] = cluster.roles();
+        cluster.kill(&[leader, dead]);
+        cluster.restart(leader);
+        cluster.finish(10);
+    }
+}
+
+#[test]
+fn a_retired_key_sets_nothing_at_a_new_witness() {
+    let mut cluster = Cluster::with_witnesses(1, 3);
+    let serial = cluster.runtime.block_on(cluster.operator().rotate_key(Duration::from_secs(1000))).unwrap();
+    cluster.operator().retire_keys_below(serial).unwrap();
+    let mut new = cluster.own_relay();
+    new.start();
+    new.wait_until_ready();
+    let address = cluster.witnesses.push_mut(new).address.clone();
+    cluster.offer(3, Some(&cluster.false_term(u64::MAX)));
+    assert_eq!(change(&cluster, Some(&address), None), Ok(4));
+    cluster.stream("a").publish(5);
+    cluster.finish(5);
 }

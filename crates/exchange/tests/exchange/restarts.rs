@@ -1,8 +1,11 @@
 //! While a member is down, the others start again without a person, unless they may have lost what was signed.
 
-use tickproof_exchange::{NodeId, RecoverOptions};
+use std::thread::sleep;
+use std::time::Duration;
 
-use crate::cluster::{Cluster, copy_folder, eventually};
+use tickproof_exchange::{NodeId, RecoverOptions, Topology};
+
+use crate::cluster::{Cluster, copy_folder, eventually, topology};
 
 /// The leader, a follower, and a member that has died since the first five of ten trades.
 fn with_one_down() -> (Cluster, [NodeId; 3]) {
@@ -165,7 +168,50 @@ fn a_leader_that_has_kept_running_begins_a_stint_when_the_others_return() {
     cluster.kill(&[a, b]);
     [a, b].into_iter().for_each(|id| cluster.restart(id));
     let ack = cluster.stream("b").publish(1);
-    cluster.judge.lock().wanted = Some((ack.epoch + 50, None));
+    let mut judge = cluster.judge.lock();
+    judge.wanted = Some(((ack.epoch + 50).max(judge.heads.len() as u64), None));
+    drop(judge);
     let view = eventually("it is signed", || cluster.judge.lock().wanted.clone()?.1);
     assert!(view.tip().stint().first().0 >= signed, "{signed}: {:?}", view.lineage());
+}
+
+/// Of the witnesses, the first is slow to show its mark of the epoch, the second has forgotten it, and the third never had it.
+#[test]
+#[ignore = "long"]
+fn an_epoch_that_only_a_silent_member_knows_to_be_signed_is_not_built_anew() {
+    let mut cluster = Cluster::running(&Topology { epoch_ms: 1000, ..topology(3, 3) });
+    let [leader, forgetful, behind] = cluster.roles();
+    let (image, signed) = (cluster.witnesses[1].image(), |it: &Cluster| it.judge.lock().heads.len());
+    cluster.stream("a").publish(5);
+    cluster.witnesses[2].stop();
+    let set_build_delay = |cluster: &Cluster, delay_ms| {
+        cluster.machines.values().for_each(|it| *it.build_delay.lock() = Duration::from_millis(delay_ms));
+    };
+    set_build_delay(&cluster, 500);
+    let (before, mark) = (signed(&cluster), cluster.register(0).mark);
+    eventually("the next seal is marked", || (cluster.register(0).mark != mark).then_some(()));
+    sleep(Duration::from_millis(150));
+    cluster.isolate(&[behind]);
+    cluster.stop_witnesses();
+    cluster.kill(&[behind]);
+    // On a busy machine the leader may have missed the mark, and then the story is a milder one.
+    sleep(Duration::from_millis(500));
+    cluster.kill(&[leader, forgetful]);
+    set_build_delay(&cluster, 0);
+    eprintln!("{} epochs were signed that no witness has", signed(&cluster) - before);
+
+    cluster.heal();
+    cluster.wipe(forgetful);
+    cluster.witnesses[1].put_back(image.path());
+    cluster.start_witnesses();
+    *cluster.witnesses[0].machine.sync_delay.lock() = Duration::from_millis(500);
+    let before = signed(&cluster);
+    [forgetful, behind].into_iter().for_each(|id| cluster.restart(id));
+    eventually("they go on, or wait for the leader", || {
+        let waits = cluster.status(behind).waiting.is_some_and(|why| why.contains("no member which answers"));
+        (waits || signed(&cluster) > before).then_some(())
+    });
+    cluster.judge.lock().check();
+    cluster.restart(leader);
+    cluster.finish(5);
 }

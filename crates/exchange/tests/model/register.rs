@@ -33,6 +33,7 @@ const SIGN: &str = "sign";
 const TWICE: &str = "signs twice";
 const LOSES: &str = "loses a signed entry";
 const CUTS: &str = "cuts an entry that a running member has applied";
+const REBUILDS: &str = "sees no mark of a signed entry, and so may build it anew";
 const HALTS: &str = "halts although no member has lost anything";
 
 /// The rules as built, or with one made simpler.
@@ -51,6 +52,7 @@ enum Rule {
     JointUnmarked,
     StartOnTwoWitnesses,
     TrustApplied,
+    RebuildOnMajority,
 }
 
 /// What befalls witness 0.
@@ -513,6 +515,14 @@ impl Model {
                 return Ok(());
             }
         };
+        let may_rebuild = case.rule == Rule::RebuildOnMajority || seats.have_all(&shown);
+        if may_rebuild
+            && matches!(verdict, Verdict::Clear(None))
+            && s.signed.id().0 < me.ballot
+            && !lead.shown.iter().flatten().any(|it| it.mark.has(s.signed))
+        {
+            return Err(REBUILDS);
+        }
         for i in 0..3 + usize::from(case.fault == Fault::Replaced) {
             let (mut witness, last) = (s.witnesses[i], lead.shown[i].map(|it| it.mark));
             let offered =
@@ -649,6 +659,12 @@ fn one_old_disk_and_a_lying_witness_lose_nothing() {
         case,
         &[(Rule::UnsignedMarks, LOSES), (Rule::StartOnTwoWitnesses, LOSES), (Rule::TrustApplied, CUTS)],
     );
+}
+
+#[test]
+fn a_new_leader_builds_nothing_anew_whose_mark_a_witness_hides() {
+    let case = Case { members: 1, fault: Fault::Lies, elections: 1, entries: 1, ..Case::default() };
+    check(case, &[(Rule::RebuildOnMajority, REBUILDS)]);
 }
 
 #[test]
