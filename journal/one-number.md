@@ -15,7 +15,7 @@ The log has one entry, `Kept`. Members and witnesses delete nothing from its pag
 |---|---|---|
 | Who advances it? | The leader, from the archive's stream of words. Or the `backup` command | `backup`. It alone knows what its folder holds, and it asks the archive once, with a challenge. So nothing about the archive is stored anywhere. An archive that was down releases nothing until the next backup |
 | One number or two? | One for "delete before" and "hold from". Or a set of accepted gaps that witnesses skip | Two. With one, the upgrade would have every witness fetch all history before it confirmed a trade, and members with a retention would download the whole archive. With a set, a witness needs the files before a gap, which it cannot always prove. The second number differs from the first only until the next backup |
-| How does a witness learn it? | With the reply to its own word. Or a signed notice | A notice under the signing key, since the feed's link does not authenticate a member. It carries its member's newest epoch, so a lagging member and a recording lose to the newest. It also names the witnesses, so an own relay that is none goes by its retention |
+| How does a witness learn it? | With the reply to its own word. Or a signed notice | A notice under the signing key, since the feed's link does not authenticate a member. It carries its member's newest epoch, so a lagging member and a recording lose to the newest. It also names the witnesses, so an upstream that is none goes by its retention. At first every other own relay did too, and so a new one never held enough to be made a witness once the last backup was older than its retention |
 | Who checks that a run is unbroken? | The witness. Or the members | The members. The witness says where its run starts, as it did in 0.5.0, so an upgraded witness still confirms to members of that release, which send no notice |
 | May a witness jump to a checkpoint? | Yes, keeping the checkpoint that it left. Yes, once it has fetched the files. Or no | No, unless all that it holds is released. The first was the old design, and lost the unfinished page. The second needs imports against a view that the forest does not have |
 | When do full members stop trades? | When any is full. When the leader is. Or when those with room are no majority | The last. One full disk must cost no more than a dead member, and a majority must be left to commit the entry that frees room |

@@ -5,6 +5,7 @@ use std::net::TcpListener;
 use tickproof_exchange::Topology;
 use tickproof_feed::wire::{self, Reply, Request};
 use tickproof_feed::{Config, Follower};
+use tickproof_forest::{PAGE_EPOCHS, Retention};
 
 use crate::cluster::{Cluster, QUIET, eventually, fresh_addresses, topology};
 
@@ -89,4 +90,21 @@ fn relays_leave_the_only_member_although_it_still_runs() {
 #[ignore = "long"]
 fn relays_leave_replaced_members_that_still_run() {
     relays_outlive(3, false);
+}
+
+#[test]
+fn a_new_relay_becomes_a_witness_although_no_backup_is_within_its_retention() {
+    let mut cluster = Cluster::with_witnesses(1, 3);
+    let mut stream = cluster.stream("a");
+    while stream.publish(1).epoch < 6 * PAGE_EPOCHS {}
+    cluster.witnesses[2].stop();
+    let mut new = cluster.own_relay();
+    new.retention = Retention { trades_epochs: PAGE_EPOCHS, pages_epochs: PAGE_EPOCHS };
+    new.start();
+    new.wait_until_ready();
+    let (operator, dead) = (cluster.operator(), cluster.witnesses[2].address.clone());
+    cluster.runtime.block_on(operator.change_witnesses(Some(&new.address), Some(&dead))).unwrap();
+    // From now on every acknowledgement needs its word.
+    cluster.witnesses[1].stop();
+    stream.publish(1);
 }

@@ -53,7 +53,9 @@ fn obey(node: &Node, word: SignedKept) {
         && node.signed_kept.lock().as_ref().is_none_or(|last| last.rank() <= word.rank())
     {
         let is_witness = word.keepers.witnesses.iter().any(|it| Some(&**it) == node.address());
-        view.archive().keep(&view, if is_witness { word.keepers.kept } else { Kept::RELEASED });
+        // One that is neither listed nor an upstream is there to become a witness, and must first hold what those owe.
+        let is_bound = is_witness || node.place().is_none();
+        view.archive().keep(&view, if is_bound { word.keepers.kept } else { Kept::RELEASED });
         *node.signed_kept.lock() = Some(word);
     }
 }

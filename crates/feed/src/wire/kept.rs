@@ -13,7 +13,7 @@ use super::credentials::{Attestation, Certificate, Credentials};
 pub struct Keepers {
     /// What they go by.
     pub kept: Kept,
-    /// Their endpoints. Any other relay goes by its retention alone.
+    /// Their endpoints. An upstream or a listed relay that is not among them goes by its retention alone.
     pub witnesses: Vec<String>,
 }
 
