@@ -25,7 +25,7 @@ Microseconds for a subscriber of the standard mix in a second, which is 2.8 upda
 So by TCP this rig's kernel alone passes the target. Much of that is taking an interrupt for each acknowledgement, where a card would gather them. Valkey makes as many writes for less.
 I suspect that its audience, which verifies nothing, acknowledges in bursts that share an interrupt. [A later trial](fetching-ahead.md#tcp) counted the interrupts, and did not bear that cause out.
 
-## The fourth round
+## The fourth measurement
 
 With [less in memory](relay-memory.md), the changes below, and bodies that the feed sends in columns. Three rounds on a quiet machine, two or three runs side by side. All were held.
 
@@ -38,7 +38,7 @@ With [less in memory](relay-memory.md), the changes below, and bodies that the f
 | `desks.toml`, 20,000 | | 1.353, 1.307, 1.378 | | 106, 92, 95 |
 | 100,000 on sockets, one run | | 2.44 | | 146 |
 
-So a core serves 14,500 to 15,300 of `desks.toml`, and 40,900 of the 100,000. Raw frames were not run at 100,000. The third round's build did not run beside these, and this round is
+So a core serves 14,500 to 15,300 of `desks.toml`, and 40,900 of the 100,000. Raw frames were not run at 100,000. The third measurement's build did not run beside these, and these figures are
 close to the quietest of those, so **little of the difference is a measured gain.**
 
 | µs for an added subscriber in a second | Kernel, in the process | Interrupts and waking | The relay's own code | Target, with Valkey at 38 to 40 |
@@ -77,10 +77,10 @@ Builds of [the replay](relay-memory.md#the-changes) ran side by side on a busy m
 Fat LTO with one codegen unit gave +11% and 0% in one such run, and thin LTO with one unit +5% and +2%. Code that waits for memory gains nothing from it, so it was not tried on a whole relay.
 Threads that share the cache's lock spend about 1% of their own code's time on it, so they were given no caches of their own.
 
-## The third round
+## The third measurement
 
 With [fetching ahead](fetching-ahead.md), an early form of [the new door](stalls-are-no-load.md), and some changes to the subscriber that were [later taken back](after-a-cut.md). Large runs had 15 cores or more, since
-relays refused a starved swarm. All were held. The host withheld 180, 74 and 5 CPU-seconds in the three rounds. No older build ran beside these, so the difference from the second round is not a measured gain.
+relays refused a starved swarm. All were held. The host withheld 180, 74 and 5 CPU-seconds in the three rounds. No older build ran beside these, so the difference from the second measurement is not a measured gain.
 
 | Server | 2,000 subscribers | 18,000 | The difference, over Valkey's | Wait p99 in the worst class, ms |
 |---|---|---|---|---|
@@ -105,7 +105,7 @@ The first of these had a dear Valkey, which flatters its ratios for raw frames a
 **The relay takes 18 to 24% more CPU than the released one, and twice the memory,** for 43% fewer bytes. It was to cost no more. The kernel's share is about the same, so the excess is the relay's own code.
 [A part](benchmark-swarm.md#the-server-was-paying-to-wake-its-readers) of the fall from `baseline` is the harness.
 
-## The second round: f897395 against 9d94ffa
+## The second measurement: f897395 against 9d94ffa
 
 Three rounds in turn, with `--exchange 1` and three or four runs side by side. The newer build also has shorter proofs. Figures are cores, one for each round.
 
@@ -122,7 +122,7 @@ Three rounds in turn, with `--exchange 1` and three or four runs side by side. T
 † I gave these servers the machine's last core, which has about 0.1 core of other work, presumably a device's interrupts. On sockets that would flatter the ratio (0.60, 0.61, 0.80), so it is
 worked out from the process's own time at 2,000 (0.231, 0.225, 0.211) plus what the old build took outside its process (0.04). The ratios of TCP are left as measured, and may be 0.17 too high.
 
-Valkey was cheaper than in the first round, so the same old code has a worse ratio here. All were held but 5 and 16 in two old runs, and 51 and 105 in two new ones on sockets.
+Valkey was cheaper than in the first measurement, so the same old code has a worse ratio here. All were held but 5 and 16 in two old runs, and 51 and 105 in two new ones on sockets.
 
 | The new build | Cores | Subscribers a core | Aim | Wait p99, ms |
 |---|---|---|---|---|
@@ -160,7 +160,7 @@ Not tried: `io_uring`, connected sockets, fewer threads at low load, and waking 
 
 So the short runs overstate the bytes, but not the CPU.
 
-## The first round
+## The first measurement
 
 Three rounds, with the old builds and the new one alternating. a221f76's relay ran under the new benchmark (7cf2ea5). Figures are cores, one for each round.
 

@@ -1,7 +1,7 @@
 # What a relay's memory held
 
 **Problem.** With 18,000 subscribers a relay took 1,416 to 1,440 MiB, twice what a221f76 takes, and it was to take no more. **That is still missed:** it now takes
-[1,017 to 1,046 against 702 to 709](relay-cost.md#the-fourth-round).
+[1,017 to 1,046 against 702 to 709](relay-cost.md#the-fourth-measurement).
 
 ## The account
 
