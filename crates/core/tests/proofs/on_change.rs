@@ -60,7 +60,7 @@ fn no_change_is_held_back_and_the_application_gets_just_the_changes() {
                         format!("{trades:?}")
                     }
                 };
-                let shown = Some((rows, answer.is_since().then_some(answer.start_ns())));
+                let shown = Some((rows, answer.is_since().then_some(answer.start_ns()), answer.sources()));
                 let differs = std::mem::replace(&mut before, shown.clone()) != shown;
                 assert_eq!(last.is_new(&answer), differs, "epoch {}: {query}", answer.epoch());
                 assert!(held <= if differs { 0 } else { 4 }, "epoch {}: {query}", answer.epoch());

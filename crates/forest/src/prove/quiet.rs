@@ -37,6 +37,13 @@ impl Quiet {
         if stream.plan.proof_due(&schedule, stream.known) < view.end() {
             return false;
         }
+        // What a result says of the sources is part of it.
+        if let Some(standing) = view.standing()
+            && (standing.since.0 >= from
+                || standing.over(schedule.start_of(from)) != standing.over(schedule.start_of(to)))
+        {
+            return false;
+        }
         stream.lanes.resolve(&view.state, &stream.plan);
         if stream.lanes.is_wide || stream.logs_after(view, from).next().is_some() {
             return false;
