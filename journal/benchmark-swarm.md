@@ -64,3 +64,19 @@ Where there was a choice it favours the peer. It sends no first windows, its sub
 when they change query, and it has its frames at the epoch's end, 5 to 14 ms (median) before the exchange has signed.
 
 Most subscribers have since come to share sockets and some checks: see [A cheaper swarm](cheaper-swarm.md).
+
+## Sixty thousand far subscribers do not fit yet
+
+The aim is that 60,000 subscribers of `audience.toml` run with `--far` on 32 cores, and that the report names no limit. Release 0.5.0 ran that for 30 s after a ramp of 20 s, with its default threads and with 16 in turn. It held nobody in any run.
+
+| Threads | On time | Head p99, ms | Cores: swarm; relays; exchange; all |
+|---|---|---|---|
+| The default, 32 | 20%, 23%, 73% | 621, 636, 456 | 12.4 to 14.3; 5.9 to 6.8; 2.8; 27.6 to 30.4 |
+| 16 | 67%, 64%, 57% | 506, 460, 316 | 12.8 to 12.9; 6.1 to 6.3; 2.8; 28.2 to 28.5 |
+
+The host withheld 12 and 17 core-seconds in the two worst runs, and under 3 in the others. About 6.5 cores are left for the line, the load and the meters, with 540,000 packets a second.
+
+- **The exchange is starved first.** Linux shares busy cores by session. The swarm has about 26 processes, each with a session, so a member gets no more than one of them. Commit 35466e50 lowers the swarm's sessions' priority. It is not measured, and so not in use.
+- **The swarm's profile is flat,** and mostly the real verifier: allocating 8%, opening lanes 7%, and summing results up for the check about 9%. Smaller proofs will change it more than tuning would.
+- **The line's time is the kernel's.** Three fifths are in writing packets, which runs TCP's receiving side, and waking threads is a large part of that.
+- **Segmentation offload would halve the packets, and I did not use it.** A receiver would then acknowledge a whole update once, so relays would get an easier audience than far browsers are.
