@@ -93,6 +93,8 @@ impl Swarm {
 /// The child's side: plays the crowd that the file `orders` names, and writes what it saw beside it.
 pub fn serve_orders(orders: &Path) -> Result<()> {
     let Orders { run, crowd, seats, signatures } = serde_json::from_slice(&fs::read(orders)?)?;
+    // Linux shares busy cores by session, and a swarm has dozens. Every subscriber waits for the nodes, so they go first.
+    let _ = fs::write("/proc/self/autogroup", "10");
     let visits = play(run, crowd, &seats, signatures::open(&signatures)?)?;
     Ok(postcard::to_io(&visits, BufWriter::new(File::create(visits_path(orders))?))?.flush()?)
 }
