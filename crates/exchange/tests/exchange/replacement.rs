@@ -61,6 +61,7 @@ fn a_replaced_leader_that_can_commit_on_a_forgotten_copy_signs_nothing_beside_a_
 
         // Only `forgetful` confirms the removal, and then loses it.
         thread::sleep(QUIET);
+        let up_to_the_removal = fs::read(cluster.data_dir(new).join("raft/log-0000000000")).unwrap();
         cluster.kill(&[forgetful]);
         cluster.wipe(forgetful);
         cluster.join_only(&[[forgetful, late], [forgetful, new]]);
@@ -77,7 +78,12 @@ fn a_replaced_leader_that_can_commit_on_a_forgotten_copy_signs_nothing_beside_a_
         cluster.join_only(&[[old, late], [forgetful, new]]);
         eventually("`late` catches up", || (!cluster.status(late).members.contains_key(&old)).then_some(()));
         thread::sleep(QUIET);
-        assert_eq!(cluster.status(old).trades, committed, "it took trades after its removal");
+        // Rows that reached `new` together with the removal are committed only now.
+        let trades = cluster.status(old).trades;
+        assert!(
+            trades == committed || names(&up_to_the_removal, &format!("a/{trades}")),
+            "it took trades after its removal"
+        );
         thread::sleep(QUIET);
         cluster.judge.lock().check();
         let is_fenced = cluster.status(forgetful).term > 1024;
