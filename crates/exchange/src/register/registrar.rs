@@ -148,7 +148,7 @@ impl<'a> Registrar<'a> {
         if marks.hold(held.map(closed)) || is_clear && (held >= Some(due) || !may_mark) {
             self.moved_at = Instant::now();
         }
-        marks.set_obstacle(self.obstacle(&seats, &shown, term, due));
+        marks.set_obstacle(self.obstacle(&seats, &shown, term, is_clear && may_mark, held));
 
         self.call(&signer, term, due, is_clear && may_mark);
 
@@ -227,7 +227,8 @@ impl<'a> Registrar<'a> {
         seats: &Seats,
         shown: &[(String, Shown)],
         term: register::Term,
-        due: u64,
+        is_marking: bool,
+        held: Option<u64>,
     ) -> Option<Obstacle> {
         let is_gone = |address: &String| {
             self.node.relays.is_given_up(address)
@@ -240,9 +241,13 @@ impl<'a> Registrar<'a> {
                 lost.join(", ")
             )));
         }
+        // The log grows during a stall, so a sound witness too is often being called. It is ahead of what most of them hold.
+        let is_ahead = |it: Shown| match is_marking {
+            true => it.mark.is_some_and(|mark| mark.term == term && Some(mark.index) > held),
+            false => it.term == Some(term),
+        };
         let is_late = |(_, witness): &(&String, &Witness)| {
-            let is_marked = |it: Shown| it.mark.is_some_and(|mark| mark.term == term && mark.index >= due);
-            witness.failure.is_some() || witness.link.is_none() && !witness.shown.is_some_and(is_marked)
+            witness.failure.is_some() || witness.link.is_none() && !witness.shown.is_some_and(is_ahead)
         };
         let causes = self.witnesses.iter().filter(is_late).map(|(address, witness)| {
             format!("{address} ({})", witness.failure.as_deref().unwrap_or("no answer yet"))

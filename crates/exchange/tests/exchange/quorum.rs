@@ -57,6 +57,19 @@ fn two_witnesses_down_stop_acknowledgements_and_every_member_names_them() {
 
 #[test]
 #[ignore = "long"]
+fn a_stalled_leader_does_not_name_the_sound_witness_that_it_is_calling() {
+    let mut cluster = Cluster::with_witnesses(1, 3);
+    cluster.stream("a").publish(1);
+    // Longer than an epoch, so that a call to it is always under way.
+    *cluster.witnesses[0].machine.sync_delay.lock() = Duration::from_millis(50);
+    cluster.witnesses[1..].iter_mut().for_each(Witness::kill);
+    let is_marks = |why: &String| why.contains("until most witnesses have recorded it");
+    let why = eventually("it shows the stall", || cluster.status(0).waiting.filter(is_marks));
+    assert!(cluster.witnesses.iter().map(|it| why.contains(&it.address)).eq([false, true, true]), "{why}");
+}
+
+#[test]
+#[ignore = "long"]
 fn a_leader_that_hears_no_witness_hands_over_to_the_one_member_that_does() {
     let mut topology = topology(3, 3);
     topology.exchange[..2].iter_mut().for_each(|node| node.feed_listen = Some(fresh_addresses().feed));
