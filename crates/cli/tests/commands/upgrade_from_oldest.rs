@@ -10,7 +10,7 @@ use tempfile::TempDir;
 use tickproof_lab::cluster::Ports;
 
 use crate::resume::assert_each_once;
-use crate::support::{Ledger, PROGRAM, QUERIES, Run, results, skip, wait_until};
+use crate::support::{Ledger, PROGRAM, QUERIES, Run, results, skip, wait_until, watch};
 
 const MEMBERS: [&str; 3] = ["exchange-0", "exchange-1", "exchange-2"];
 const WITNESSES: [&str; 3] = ["archive", "witness-0", "witness-1"];
@@ -275,4 +275,44 @@ fn its_streams_outlive_a_restore_once_that_is_enabled() {
     operate(&network, PROGRAM, &["publishers", "add", "desk", "--out", "4.toml"]);
     resumes_at(resume(&network, PROGRAM, "4.toml", "monday", 11), 11);
     resume(&network, PROGRAM, "4.toml", "tuesday", 1).refuses("can only resume");
+}
+
+#[test]
+#[ignore = "upgrade"]
+fn a_folder_of_its_up_gains_a_witness_and_keeps_its_trades() {
+    let Some(old) = &oldest() else { return };
+    let dir = tempfile::tempdir().unwrap();
+    let run =
+        |program: &str, args: &str| Run::start(Command::new(program).current_dir(&dir).args(args.split(' ')));
+    let up = |program| {
+        let mut up = run(program, "up --dir . --relays 1");
+        up.wait_for_line("the cluster is ready", |line| line.starts_with("ready"));
+        up
+    };
+    let witnesses = || {
+        let nodes: Vec<Value> =
+            serde_json::from_slice(&fs::read(dir.path().join("nodes.json")).unwrap()).unwrap();
+        nodes.iter().filter(|node| node["role"] == "witness").count()
+    };
+
+    let mut cluster = up(old);
+    let ledger = Ledger::new(dir.path(), 3 * ROWS_A_STEP);
+    let publish = |program, steps| {
+        fs::write(dir.path().join("trades.csv"), ledger.csv(steps * ROWS_A_STEP)).unwrap();
+        run(program, "publish --to publisher.toml --stream a --acks acks.jsonl --resume trades.csv")
+            .succeeds();
+        assert_eq!(ledger.trades().len(), steps * ROWS_A_STEP);
+    };
+    publish(old, 1);
+    assert_eq!(witnesses(), 0);
+
+    // The second start finds the witness that the first has added.
+    for steps in [2, 3] {
+        cluster.signal(Signal::INT);
+        cluster.succeeds();
+        cluster = up(PROGRAM);
+        assert_eq!(witnesses(), 1);
+        publish(PROGRAM, steps);
+        ledger.check_watch(&mut watch(dir.path(), &[], &["--from", "0"]));
+    }
 }
