@@ -21,6 +21,7 @@ const POLL: Duration = Duration::from_millis(100);
 
 /// Starts the cluster from the files of its program's own `init`.
 pub fn start(spec: &Spec) -> Result<Cluster> {
+    let spec = &Spec { is_other_build: true, ..spec.clone() };
     Cluster::start_with(spec, |dir, topology| init(&spec.program, dir, topology))
 }
 

@@ -55,6 +55,8 @@ pub struct Cluster {
     dir: PathBuf,
     feed_file: FeedFile,
     operator: Operator,
+    /// The nodes' program, if it may be of another release.
+    other_build: Option<PathBuf>,
     liars: BTreeSet<usize>,
     /// The exchange's nodes, then the relays, then the witnesses.
     processes: Mutex<Vec<Process>>,
@@ -104,6 +106,7 @@ impl Cluster {
             _releasing: layout.topology.retention_s.map(release).transpose()?,
             feed_file: fs::read_to_string(dir.join("feed.toml"))?.parse()?,
             operator,
+            other_build: spec.is_other_build.then(|| spec.program.clone()),
             liars: spec.liars.keys().copied().collect(),
             processes: Mutex::new(spec.processes(&dir, &layout)?),
             dir,
@@ -199,7 +202,15 @@ impl Cluster {
 
     /// Waits until an exchange node leads.
     pub fn leader(&self) -> Result<Node> {
-        self.wait_for("the exchange has no leader", || probe::leader(&self.operator).map(Node::Exchange))
+        self.wait_for("the exchange has no leader", || {
+            let Some(members) = self.members_of_other_build()? else {
+                return probe::leader(&self.operator).map(Node::Exchange);
+            };
+            let leaders = Vec::from_iter(members.iter().filter(|member| member.leading));
+            let [leader] = leaders[..] else { bail!("{} nodes say that they lead", leaders.len()) };
+            let number = self.nodes().iter().position(|node| node.address == leader.address);
+            number.map(Node::Exchange).context("the leader is not of this cluster")
+        })
     }
 
     /// Waits until every node serves, other than those that were killed or paused.
@@ -211,6 +222,13 @@ impl Cluster {
         };
         self.wait_for("the exchange is not ready", || {
             let wanted = wanted(Role::Exchange);
+            if let Some(members) = self.members_of_other_build()? {
+                let is_wanted = |it: &probe::Member| wanted.iter().any(|node| node.address == it.address);
+                return match members.into_iter().filter(is_wanted).find(|it| it.missing_files.is_none()) {
+                    Some(member) => bail!("{}: {}", member.address, member.problem.unwrap_or_default()),
+                    None => Ok(()),
+                };
+            }
             for (address, status) in probe::exchange(&self.operator)? {
                 if let Some(node) = wanted.iter().find(|node| node.address == address) {
                     let status = status.with_context(|| node.name.clone())?;
@@ -229,6 +247,11 @@ impl Cluster {
             let waits: Vec<_> = [Role::Relay, Role::Witness].into_iter().flat_map(wanted).map(wait).collect();
             waits.into_iter().try_for_each(|wait| wait.join().map_err(|_| anyhow!("a probe panicked"))?)
         })
+    }
+
+    fn members_of_other_build(&self) -> Result<Option<Vec<probe::Member>>> {
+        let ask = |program| probe::members_through(program, &self.dir.join("operator.toml"));
+        self.other_build.as_deref().map(ask).transpose()
     }
 
     /// Repeats `attempt` until it succeeds, a node dies by itself or the time is up.

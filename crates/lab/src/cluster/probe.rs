@@ -2,10 +2,13 @@
 
 use std::io::{self, Read, Write};
 use std::net::TcpStream;
+use std::path::Path;
+use std::process::Command;
 use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use serde::Deserialize;
 use tickproof_core::evidence::split_frame;
 use tickproof_core::{Digest, Epoch, Feed};
 use tickproof_exchange::{NodeStatus, Operator};
@@ -64,6 +67,33 @@ pub(super) fn exchange(operator: &Operator) -> Result<Vec<(String, Result<NodeSt
         Ok(tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(operator.status()))
     };
     thread::scope(|scope| joined(scope.spawn(ask)))
+}
+
+/// A member in the JSON of `tickproof status`.
+#[derive(Deserialize)]
+pub(super) struct Member {
+    pub address: String,
+    pub leading: bool,
+    /// Only a member that serves is asked for it.
+    pub missing_files: Option<u64>,
+    pub problem: Option<String>,
+}
+
+/// Asks through `program`, since members refuse the operator's commands of other releases.
+pub(super) fn members_through(program: &Path, operator_file: &Path) -> Result<Vec<Member>> {
+    #[derive(Deserialize)]
+    struct Status {
+        members: Vec<Member>,
+    }
+    let output = Command::new(program)
+        .args(["status", "--quick", "--json", "--operator"])
+        .arg(operator_file)
+        .output()?;
+    // It fails on any warning, and prints its findings all the same.
+    let status: Status = serde_json::from_slice(&output.stdout).with_context(|| {
+        format!("`{} status` failed. {}", program.display(), String::from_utf8_lossy(&output.stderr).trim())
+    })?;
+    Ok(status.members)
 }
 
 /// The number of the exchange node that leads now.

@@ -18,6 +18,8 @@ use crate::liar::Mode;
 pub struct Spec {
     /// The `tickproof` executable.
     pub program: PathBuf,
+    /// Whether it may be of another release, whose members answer only its own commands.
+    pub is_other_build: bool,
     /// Where keys, configs, logs and data go.
     pub dir: PathBuf,
     /// How many exchange nodes.
@@ -59,6 +61,7 @@ impl Spec {
     pub fn new(program: impl Into<PathBuf>, dir: impl Into<PathBuf>) -> Self {
         Self {
             program: program.into(),
+            is_other_build: false,
             dir: dir.into(),
             exchange: 3,
             relays: 4,
