@@ -249,10 +249,12 @@ fn raw_frames_take_only_the_capability_of_the_systemd_unit_and_give_it_up() {
         test.args(["--include-ignored", "--exact", std::thread::current().name().unwrap()]);
         return assert!(test.status().unwrap().success());
     }
+    // TCP is barred, since a subscriber whose first datagram is late would take its results by stream for a while.
     let wire = "mount -t tmpfs run /run; ip netns add far; ip link set lo up
         ip link add near type veth peer name far netns far; ip link set near up; ip -n far link set far up
         ip address add 10.0.0.1/24 dev near; ip -n far address add 10.0.0.2/24 dev far
-        ip address add fd00::1/64 dev near nodad; ip -n far address add fd00::2/64 dev far nodad";
+        ip address add fd00::1/64 dev near nodad; ip -n far address add fd00::2/64 dev far nodad
+        ip -n far -4 rule add ipproto tcp prohibit; ip -n far -6 rule add ipproto tcp prohibit";
     assert!(Command::new("sh").args(["-ec", wire]).status().unwrap().success());
     let network = Network::start(1);
     let with_only = |capabilities: &str| {
@@ -273,10 +275,15 @@ fn raw_frames_take_only_the_capability_of_the_systemd_unit_and_give_it_up() {
     for host in ["10.0.0.1", "[fd00::1]"] {
         let before = relay.metric("raw_frames_total");
         let mut far = Command::new("ip");
-        far.args(["netns", "exec", "far", PROGRAM, "watch", "--feed", "feed.toml", "--count", "30", COUNT]);
-        Run::start(far.args(["--relay", &relay.address.replace("[::]", host)]).current_dir(network.dir()))
-            .succeeds();
+        far.args(["netns", "exec", "far", PROGRAM, "watch", "--feed", "feed.toml", "--json", COUNT]);
+        far.args(["--relay", &relay.address.replace("[::]", host)]).current_dir(network.dir());
+        let watch = Run::start(&mut far);
         wait_until("results left as frames", || relay.metric("raw_frames_total") > before + 5.0);
+        let results = || crate::support::results(&watch.events(), 0).len();
+        let enough = results() + 30;
+        wait_until("more results have come", || results() >= enough);
+        watch.signal(Signal::TERM);
+        watch.succeeds();
     }
     for thread in fs::read_dir(format!("/proc/{}/task", relay.run.pid())).unwrap() {
         let status = fs::read_to_string(thread.unwrap().path().join("status")).unwrap();
