@@ -9,8 +9,11 @@ use tickproof_feed::wire::{self, Reply, Request};
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
 
-use crate::cluster::{Cluster, PATIENCE, QUIET, eventually};
+use crate::cluster::{Cluster, PATIENCE, eventually};
 use crate::stints::stints;
+
+/// Longer than the delay of the feed that counts as a stop.
+const STOP: Duration = Duration::from_millis(5500);
 
 /// Sends a node a nonce, as a relay would. Gives how long before that moment the signed epoch ended, if at all, and the proof.
 fn ask_the_time(cluster: &Cluster, id: NodeId) -> JoinHandle<(Duration, TimeProof)> {
@@ -115,12 +118,16 @@ fn every_time_proof_shows_a_recent_stop() {
     let cluster = Cluster::start(1);
     let leeway = TimeProof::leeway(&cluster.feed_file().feed);
     eventually("a nonce is answered soon after a stop", || {
-        let pause = cluster.pause(0);
-        std::thread::sleep(QUIET);
+        let (pause, stopped) = (cluster.pause(0), cluster.judge.lock().heads.len() as u64);
+        std::thread::sleep(STOP);
         drop(pause);
-        let ask_some = |_| [0; 3].map(|id| ask_the_time(&cluster, id)).map(|asked| answer(&cluster, asked).1);
-        let mut proofs = Vec::from_iter((0..leeway / 2).flat_map(ask_some));
-        let resumed = stints(&cluster).last()?.resumed();
+        let ask_some = || [0; 3].map(|id| ask_the_time(&cluster, id)).map(|asked| answer(&cluster, asked).1);
+        let mut proofs = Vec::from(ask_some());
+        while proofs[proofs.len() - 1].head.head.epoch.0 <= proofs[0].head.head.epoch.0 + leeway {
+            proofs.extend(ask_some());
+        }
+        let resumed = stints(&cluster).last().unwrap().resumed();
+        assert!(resumed.0 > stopped, "the stop has begun no stint");
         proofs.retain(|proof| (resumed.0..resumed.0 + leeway).contains(&proof.head.head.epoch.0));
         assert!(proofs.iter().all(|proof| proof.resumed() == resumed), "a proof hides the stop");
         proofs.pop()

@@ -45,17 +45,30 @@ fn cut_a_lone_node(names: Names) -> BTreeSet<PathBuf> {
                 (*machine.disk.lock() == Disk::SyncFails).then_some(())
             });
         }
+        changed.extend(cluster.cut_power(0, names));
         // Several threads sync at once, so counting may pass over a snapshot's, a checkpoint's or a page's.
-        for trip in [("snapshot.new", false), ("snapshot.new", true), (".tmp", true), (".page-", false)] {
-            changed.extend(cluster.cut_power(0, names));
+        let mut cut_at = |trip: (&'static str, bool), is_settled: bool| {
             let machine = cluster.machines[&0].clone();
             cluster.restart(0);
             // A start stores files of the same names again.
             cluster.wait_until_all_serve();
+            if is_settled {
+                cluster.wait_for_compaction();
+            }
             *machine.trip.lock() = Some(trip);
             eventually("that sync comes", || (*machine.disk.lock() == Disk::SyncFails).then_some(()));
+            let hit = cluster.cut_power(0, names);
+            changed.extend(hit.clone());
+            hit
+        };
+        for trip in [("snapshot.new", false), ("snapshot.new", true), (".tmp", true), (".page-", false)] {
+            cut_at(trip, false);
         }
-        changed.extend(cluster.cut_power(0, names));
+        // Soon after a start, such a draft may be that of the lineage or of the outages.
+        eventually("a cut undoes a checkpoint's new name", || {
+            let is_hit = cut_at((".tmp", true), true).iter().any(|path| has_ending(path, "/checkpoint"));
+            (is_hit || !matches!(names, Names::Old)).then_some(())
+        });
         cluster.restart(0);
         cluster.wait_for_compaction();
     });

@@ -17,6 +17,9 @@ use crate::scene::{ALL, Scene};
 
 const NEW: NodeId = 3;
 
+/// Later than any log from before a restore. On a busy machine a first start is one from cold, which passes over many terms.
+const LATE_TERM: u64 = 1 << 19;
+
 impl Scene {
     fn wait_for_lineup(&self, member: NodeId) {
         let feed = self.cluster.feed_file().feed;
@@ -370,7 +373,7 @@ fn offer_false_lineup(cluster: &Cluster, relay: &str, serial: u32) {
     let first = root.delegate(&feed, serial, PublicKey::of(&[3; 32]), Epoch(0), Epoch::MAX);
     let NodeAddresses { address, feed: its_feed, .. } = fresh_addresses();
     let (place, members) =
-        (Place { term: 999, ..Place::default() }, vec![Seat { id: NEW, address, feed: its_feed }]);
+        (Place { term: LATE_TERM, ..Place::default() }, vec![Seat { id: NEW, address, feed: its_feed }]);
     let forged =
         Lineup { place, members, upstreams: Vec::new() }.sign(&feed, &Signer::new(&[3; 32], first).unwrap());
     let offer = async { Visit::start(&feed, relay).await?.swap_lineups(Some(forged)).await };
