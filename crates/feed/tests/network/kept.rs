@@ -42,7 +42,12 @@ impl Disk for Faulty {
 
 /// Its members say that nothing is kept elsewhere.
 fn exchange() -> Exchange {
-    let exchange = Exchange::new(1, Limits::EXCHANGE, Market::SMALL, Vec::new());
+    exchange_listing(&[])
+}
+
+fn exchange_listing(relays: &[&str]) -> Exchange {
+    let relays = relays.iter().map(|it| it.to_string()).collect();
+    let exchange = Exchange::new(1, Limits::EXCHANGE, Market::SMALL, relays);
     exchange.keep(Kept { page: 0, owed: 0 }, &[WITNESS]);
     exchange.run(true);
     exchange
@@ -79,8 +84,8 @@ fn word(exchange: &Exchange, relay: &Relay) -> Option<Stored> {
 }
 
 #[test]
-fn a_witness_deletes_only_what_the_members_have_released_and_a_former_one_goes_by_its_retention() {
-    let exchange = exchange();
+fn a_witness_deletes_only_what_is_released_and_a_former_one_that_is_listed_goes_by_its_retention() {
+    let exchange = exchange_listing(&[WITNESS]);
     let relay = witness(&exchange, TempDir::new().unwrap(), &Arc::default());
     grow(&exchange, &relay, 10);
     assert_eq!(oldest_trades(&relay), Some(0));
@@ -92,16 +97,19 @@ fn a_witness_deletes_only_what_the_members_have_released_and_a_former_one_goes_b
 
 #[test]
 fn a_relay_of_the_operators_hears_that_through_another() {
-    let (exchange, (listener, address)) = (exchange(), listener());
-    let _first = Relay::start(&exchange.file, listener, TempDir::new().unwrap(), |config| {
-        config.credentials = Some(exchange.credentials(&address, Holder::Operator, 1));
-    });
-    let second = Relay::start(&exchange.file, self::listener().0, TempDir::new().unwrap(), |config| {
-        config.credentials = Some(exchange.credentials("second:1", Holder::Operator, 1));
-        config.upstreams = vec![address.clone()];
-    });
-    second.passes(&exchange, 1);
-    eventually("it has heard", || second.view().archive().kept() == Kept::RELEASED);
+    // One that is not listed may be about to become a witness.
+    for (listed, expected) in [(&["second:1"][..], Kept::RELEASED), (&[], Kept { page: 0, owed: 0 })] {
+        let (exchange, (listener, address)) = (exchange_listing(listed), listener());
+        let _first = Relay::start(&exchange.file, listener, TempDir::new().unwrap(), |config| {
+            config.credentials = Some(exchange.credentials(&address, Holder::Operator, 1));
+        });
+        let second = Relay::start(&exchange.file, self::listener().0, TempDir::new().unwrap(), |config| {
+            config.credentials = Some(exchange.credentials("second:1", Holder::Operator, 1));
+            config.upstreams = vec![address.clone()];
+        });
+        second.passes(&exchange, 1);
+        eventually("it has heard", || second.view().archive().kept() == expected);
+    }
 }
 
 #[test]
