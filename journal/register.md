@@ -63,7 +63,29 @@ Both builds are 4f5e0d29 in the dev profile, and the first has the marking and t
 
 One slow witness costs nothing. The aim was at most 3 ms more at p99, with witnesses 10 ms away. A busy feed met it in two runs of three, and missed by 2.2 ms in the third.
 A quiet feed misses it by 3 to 11 ms, and must: the mark cannot leave before the epoch has ended, and there is no build to hide it. The cause of the run with 134 ms was not found.
-Release builds at the full rate, against 0.5.0 itself, are still to be compared.
+### Against 0.5.0, at the full rate
+
+Release builds of 3406a7ba and eda411ae ran in turn on 32 cores, three times each, with three members, three witnesses, 400,000 trades a second in 1,000 symbols, and 50 subscribers.
+The command was `tickproof bench` with `--witnesses 3`, `--witness-round-trip` and `--nodes`. Runs at 10 ms lasted 30 s and the others 12 s, so a p99 rests on one to three epochs. Times are in ms.
+
+| Witnesses | Build | Head, typical | Head p99 | Acknowledgement, typical | Acknowledgement p99 |
+|---|---|---|---|---|---|
+| 0 ms away | 0.5.0 | 19.3, 20.0, 17.6 | 33, 40, 25 | 79, 80, 76 | 132, 135, 128 |
+| | With the register | 20.1, 20.1, 20.1 | 61, 27, 97 | 80, 81, 81 | 136, 133, 191 |
+| 10 ms | 0.5.0 | 17.3, 17.3, 17.5 | 28.4, 30.5, 27.4 | 87, 86, 85 | 139, 138, 137 |
+| | With the register | 21.3, 20.4, 20.4 | **43.4, 33.7, 30.8** | 92, 90, 90 | 150, 143, 141 |
+| 30 ms | 0.5.0 | 16.7, 19.3, 16.8 | 40, 59, 25 | 108, 115, 106 | 162, 185, 157 |
+| | With the register | 38.9, 37.8, 41.4 | 50, 44, 63 | 128, 125, 131 | 180, 176, 181 |
+| 10 ms, and one syncs 160 ms slower | 0.5.0 | 15.6, 19.1, 16.2 | 25, 35, 24 | 85, 90, 84 | 136, 144, 135 |
+| | With the register | 20.1, 18.8, 22.2 | 50, 26, 35 | 90, 87, 93 | 145, 138, 146 |
+
+**The aim of at most 3 ms more at p99 with 10 ms is missed,** by 15.0, 3.2 and 3.4 ms more in the three pairs. The typical head is about 3 ms later, so the build does not quite hide the round trip and the witness's sync. A slow witness adds nothing to the typical head.
+The host withheld 5, 22 and 0.5 core-seconds from the old build's rounds, and 59, 2 and 2 from the new one's. The first of those includes the run below. The 97 ms on a quiet host is not explained.
+
+Three earlier rounds of 882ae58e gave 29.2, 30.1 and 97.5 ms at p99 with 10 ms, the last while the host withheld 135 core-seconds. They have no partner, since the benchmark could not then start 0.5.0's members.
+
+`fault-crash.toml` ran once with 160,000 subscribers on four relays and three witnesses. The killed relay displaced 37,384, whose longest wait was 391 ms at p99. All 14.4 million results were checked, and none was wrong, skipped or repeated.
+Only 140,800 were held, and the report named no limit. That was not traced.
 
 ## Wrong guesses
 
