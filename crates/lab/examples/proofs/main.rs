@@ -5,8 +5,10 @@
 //! answers'. `-- idle SYMBOLS EPOCHS` times epochs without trades. `-- serve WORKLOAD [SUBSCRIBERS] [SECONDS]` times a
 //! relay's live threads. `-- stages RATE SYMBOLS EPOCHS [LISTED]` times each stage of an epoch's way to a relay.
 //! `-- texts RATE SYMBOLS PERCENT QUERY…` times each query on a market with that percentage of odd lots.
+//! `-- account WORKLOAD [SUBSCRIBERS] [SECONDS] [SEED]` counts each group's bytes, sends and packets, with churn.
 //! With `SIGN_PROGRESS=1` in the environment, the feed signs its publishers' progress.
 
+mod account;
 mod idle;
 mod mix;
 mod seat;
@@ -17,6 +19,7 @@ mod tape;
 mod texts;
 
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use tickproof_lab::workload::Workload;
@@ -28,7 +31,11 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 fn main() -> Result<()> {
     let args: Vec<String> = std::env::args().skip(1).collect();
     let number = |index: usize, default: u64| args.get(index).map_or(Ok(default), |text| text.parse());
-    match args.first().context("name a workload file, or sweep, idle, stages, texts or serve")?.as_str() {
+    match args
+        .first()
+        .context("name a workload file, or account, sweep, idle, stages, texts or serve")?
+        .as_str()
+    {
         "sweep" => sweep::run(number(1, 1000)? as u32),
         "idle" => idle::run(number(1, 10_000)? as u32, number(2, 9000)?),
         "stages" => stages::run(
@@ -43,6 +50,12 @@ fn main() -> Result<()> {
             number(3, 0)?,
             args.get(4..).context("give queries")?,
         ),
+        "account" => {
+            let mut workload = Workload::load(Path::new(args.get(1).context("name a workload file")?))?;
+            workload.duration = Duration::from_secs(number(3, workload.duration.as_secs())?);
+            workload.seed = number(4, workload.seed)?;
+            account::run(workload, number(2, 2000)?)
+        }
         "serve" => {
             let workload = Workload::load(Path::new(args.get(1).context("name a workload file")?))?;
             serve::run(workload, number(2, 18_000)?, number(3, 13)?)

@@ -4,13 +4,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use tickproof_core::evidence::{Bundle, Claim};
-use tickproof_core::{Answer, Epoch, Feed, Keyring, Subscription};
+use tickproof_core::{Answer, Epoch, Feed, Keyring, Query, Subscription};
 use tickproof_forest::{Packing, Prover, Stream, View};
 
 /// What a relay's train holds.
 const PACKING: Packing = Packing { budget_bytes: 40_000, delegation: false };
 
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct Seat {
     pub subscriptions: Vec<Subscription>,
     streams: Vec<Stream>,
@@ -19,10 +19,20 @@ pub struct Seat {
 
 impl Seat {
     pub fn new(feed: &Feed, queries: &[String], first: Epoch) -> Result<Self> {
-        let subscribe = |query: &String| Ok(Subscription::new(feed, &query.parse()?, first)?);
-        let subscriptions = queries.iter().map(subscribe).collect::<Result<_>>()?;
-        let mut seat = Self { subscriptions, streams: Vec::new(), bundles: Vec::new() };
-        seat.fail_over().map(|()| seat)
+        let mut seat = Self::default();
+        queries.iter().try_for_each(|query| seat.add(feed, &query.parse()?, first)).map(|()| seat)
+    }
+
+    pub fn add(&mut self, feed: &Feed, query: &Query, first: Epoch) -> Result<()> {
+        let own = Subscription::new(feed, query, first)?;
+        self.streams.push(Stream::new(own.plan().clone(), own.cursor())?);
+        self.subscriptions.push(own);
+        Ok(())
+    }
+
+    pub fn remove(&mut self, index: usize) {
+        self.subscriptions.remove(index);
+        self.streams.remove(index);
     }
 
     /// Moves to a relay that knows only its cursors.

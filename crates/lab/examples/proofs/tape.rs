@@ -11,6 +11,7 @@ use tickproof_lab::market::Market;
 
 pub const EPOCH_MS: u64 = 100;
 pub const EPOCHS_A_SECOND: u64 = 1000 / EPOCH_MS;
+const ROOT_SECRET: [u8; 32] = [1; 32];
 
 pub struct Tape {
     pub market: Market,
@@ -21,15 +22,15 @@ pub struct Tape {
 }
 
 impl Tape {
+    pub fn feed() -> Feed {
+        let root_key = RootKey::new(&ROOT_SECRET).public();
+        Feed { id: Digest::default(), root_key, genesis_ns: 0, epoch_ns: EPOCH_MS * 1_000_000 }
+    }
+
     /// With the market's first `epochs` in its forest.
     pub fn new(market: Market, epochs: u64) -> Result<Self> {
-        let (root, secret, dir) = (RootKey::new(&[1; 32]), [2; 32], tempfile::tempdir()?);
-        let feed = Feed {
-            id: Digest::default(),
-            root_key: root.public(),
-            genesis_ns: 0,
-            epoch_ns: EPOCH_MS * 1_000_000,
-        };
+        let (root, secret, dir) = (RootKey::new(&ROOT_SECRET), [2; 32], tempfile::tempdir()?);
+        let feed = Self::feed();
         let delegation = root.delegate(&feed, 1, PublicKey::of(&secret), Epoch(0), Epoch::MAX);
         let signer = Signer::new(&secret, delegation).context("the key is the delegated one")?;
         let forest = Forest::create(&dir, feed, Retention::FOR_EVER)?;
