@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 
+use crate::proof::quote::Short;
+use crate::proof::quoted::SignedStatement;
 use crate::{
     Delegation, Digest, Epoch, Feed, Head, PublicKey, Rejection, SignatureCache, SignedHead, SignedNode,
-    TableCache,
+    Stint, TableCache,
 };
 
 /// Delegations kept: the one in use and a few announced ahead of their first epoch.
@@ -142,6 +144,24 @@ impl Keyring {
     pub fn verify_node(&mut self, signed: &SignedNode, node: &Digest) -> Result<(), Rejection> {
         self.check_granted(signed.serial, signed.epoch, &signed.message(&self.feed, node), signed.signature)?;
         self.lowest_serial = signed.serial;
+        Ok(())
+    }
+
+    /// Checks that `stint` signed a statement, with this `root` if it has a salt. It retires every older key as a head does.
+    pub fn verify_statement(
+        &mut self,
+        signed: &SignedStatement,
+        stint: &Stint,
+        root: Option<&Short>,
+    ) -> Result<(), Rejection> {
+        let SignedStatement { statement, signature } = signed;
+        self.check_granted(
+            statement.serial,
+            statement.epoch,
+            &statement.message(&self.feed, stint, root),
+            *signature,
+        )?;
+        self.lowest_serial = statement.serial;
         Ok(())
     }
 

@@ -3,7 +3,9 @@
 use ed25519_dalek::{Signer as _, SigningKey};
 
 use crate::codec::{Encoded, Malformed, Put, Reader};
-use crate::{Digest, Epoch, Feed, Head, PublicKey, SignedHead, SignedNode, Tag, Timeline};
+use crate::proof::quote::Short;
+use crate::proof::quoted::{SignedStatement, Statement};
+use crate::{Digest, Epoch, Feed, Head, PublicKey, SignedHead, SignedNode, Stint, Tag, Timeline};
 
 /// The root key's grant: `key` may sign the epochs from `first` to `last`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -122,6 +124,20 @@ impl Signer {
         let Head { epoch, standing, .. } = *head;
         let unsigned = SignedNode { epoch, serial: self.delegation.serial, standing, signature: [0; 64] };
         SignedNode { signature: self.key.sign(&unsigned.message(feed, node)).to_bytes(), ..unsigned }
+    }
+
+    /// Signs what a committed epoch's quotes and movers say. See [`Statement::message`].
+    pub fn sign_statement(
+        &self,
+        feed: &Feed,
+        statement: Statement,
+        stint: &Stint,
+        root: Option<&Short>,
+    ) -> SignedStatement {
+        SignedStatement {
+            signature: self.key.sign(&statement.message(feed, stint, root)).to_bytes(),
+            statement,
+        }
     }
 
     /// Signs a head.

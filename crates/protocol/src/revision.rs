@@ -21,6 +21,8 @@ impl Revision {
     pub const OLDEST: Self = Self(2);
     /// Adds signatures that bind the standing of the feed's sources.
     pub const SOURCES: Self = Self(3);
+    /// Adds updates by quotes and movers.
+    pub const QUOTES: Self = Self(4);
     /// That of this release.
     pub const NEWEST: Self = Self::SOURCES;
 

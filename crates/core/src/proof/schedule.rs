@@ -33,7 +33,7 @@ pub struct Cursor {
     /// Asks the next update to show the stints since the one that [resumed](crate::Stint::resumed) at this epoch.
     pub stints_since: Option<Epoch>,
     /// For a prefix that has a [board](super::plan::Plan::board), whether its window is proven by that. The window's first
-    /// update chooses.
+    /// update chooses. For a list of symbols, see [`Self::quoted`].
     pub by_board: Option<bool>,
     /// The notices of amendments that it holds, and that an update need not show.
     pub stretch: Option<Stretch>,
@@ -42,6 +42,19 @@ pub struct Cursor {
 impl Cursor {
     /// Says that a subscriber who holds tables takes a window that is proven anew. One that does not rejects it.
     pub const RENEWABLE: u32 = 1;
+
+    /// The same place, if [quotes or movers](super::quoted) have brought a list of symbols there. Its subscriber holds what
+    /// the next quotes build on, and nothing that the directory could. A relay of 0.5.0 reads only the latter.
+    #[inline]
+    pub fn quoted(self) -> Self {
+        Self { held: false, siblings: 0, by_board: Some(false), ..self }
+    }
+
+    /// Whether it is such a cursor, if its query [takes quotes](super::plan::Plan::takes_quotes).
+    #[inline]
+    pub fn is_quoted(&self) -> bool {
+        self.by_board == Some(false)
+    }
 }
 
 impl Encoded for Cursor {
