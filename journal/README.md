@@ -75,7 +75,7 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | [history-cache](history-cache.md) | A relay forgets only the oldest pages that proofs have read |
 | [relay-memory](relay-memory.md) | What held a relay's 1.4 GiB, and what still holds 1.0 |
 | [tls-handshakes](tls-handshakes.md) | Handshakes yield to updates |
-| [linger](linger.md) | Two epochs may share a packet, at the operator's choice |
+| [linger](linger.md) | A result that changes nothing shares a packet with the next, where the path has the time |
 | [spread-and-pacing](spread-and-pacing.md) | A crowd is spread over epochs, and a burst is paced |
 | [relay-under-load](relay-under-load.md) | A relay's policy under load: what each rule gains, and why the link's measure stayed |
 | [cohorts](cohorts.md) | Sharing the work of live updates, and the limit for a real audience |

@@ -16,6 +16,20 @@ update cover many results, for catching up, and the two share a head and a path 
 
 Connections take turns by slot, so that each epoch carries half of them.
 
-**Why it is not the default.** It is the only way found to 50,000 subscribers a core, but it gives up the wait p99 of 100 ms for exactly those who asked for every epoch. That
+**Why the flag was not the default.** It is the only way found to 50,000 subscribers a core, but it gives up the wait p99 of 100 ms for exactly those who asked for every epoch. That
 is the operator's choice to sell. It also leaves 50 ms before a subscriber takes a result for lost, which is why it cannot be longer. Its cost must not be set against the
 brokers', since they are given a frame every epoch.
+
+## One rule in place of the flag
+
+The flag delayed an alert that fired, and every subscriber alike, however far away. It is gone. A result now lingers only if it changes nothing and its path has the time.
+
+**Who decides.** The subscriber sees the whole wait, but knows the exchange's time only to within an epoch and a round trip, which is all the time that there is to spare. So the relay decides. It takes the age of the
+epoch from its own clock, keeps the latest recent turn, and adds half of the lease's round trip. A wrong clock costs at most an epoch of waiting, or the saving. A stream's round trip was known only for the few
+leases that are marked, so one that could linger is marked once.
+
+**The subscriber must be told.** It asks for a repair about 60 ms after a result is due, so silence would cost more packets than it saves. Always allowing an epoch more would slow the repairs of far subscribers, who never linger.
+Each update therefore says whether the next epoch may linger, in a flag that release 0.5.0 ignores. Its subscribers get every epoch at once.
+
+**A wrong guess.** At first any unchanged result could linger. Eleven simulated tests of loss and failover then passed their limits, by up to an epoch: a query of a symbol that trades in most epochs was told that it might linger
+whenever one epoch was quiet, and noticed a loss that much later, for a saving of a few packets. So results must have been the same for 2 s, and a repair stops lingering for a minute. All eleven pass unchanged.

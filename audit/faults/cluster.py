@@ -33,7 +33,7 @@ BACKUPS = "backups"
 ONE_THREAD = ("relay-1", "relay-2")
 """Each thread measures the link by itself, which takes a few dozen subscribers."""
 FLAGS = {
-    ONE_THREAD[0]: ["--threads", "1", "--linger", "100ms"],
+    ONE_THREAD[0]: ["--threads", "1"],
     ONE_THREAD[1]: ["--threads", "1"],
     SMALL_RELAY: ["--max-subscribers", "4", "--max-bytes", "150KB"],  # always overloaded
 }

@@ -243,7 +243,6 @@ libfuzzer_sys::fuzz_target!(|input: (u8, bool, bool, Vec<Step>)| {
             feed,
             lowest_serial: 0,
             query_bytes_per_second: 2 << 20,
-            linger_epochs: 0,
         };
         Relay::new(config, Proving::new(proving), 0)
     };

@@ -102,14 +102,16 @@ pub struct Advice {
     pub more: bool,
     /// The relay is short of capacity, so the next updates may come late and cover several epochs, without being lost.
     pub full: bool,
+    /// The results of the next epoch come with those of the one after it, unless they change something.
+    pub lingers: bool,
 }
 
 impl Advice {
     /// The kind of a frame of evidence with this advice, for a writer that proves straight into the frame.
     #[inline]
     pub fn kind(self) -> u8 {
-        let Self { resent, more, full } = self;
-        EVIDENCE | u8::from(resent) | u8::from(more) << 1 | u8::from(full) << 2
+        let Self { resent, more, full, lingers } = self;
+        EVIDENCE | u8::from(resent) | u8::from(more) << 1 | u8::from(full) << 2 | u8::from(lingers) << 3
     }
 }
 
@@ -152,8 +154,8 @@ impl<'a> Reply<'a> {
         let reader = &mut Reader::new(frame);
         let reply = match reader.byte()? {
             kind if kind & !15 == EVIDENCE => {
-                let [resent, more, full] = [1, 2, 4].map(|bit| kind & bit != 0);
-                return Ok(Self::Evidence(Advice { resent, more, full }, reader.rest()));
+                let [resent, more, full, lingers] = [1, 2, 4, 8].map(|bit| kind & bit != 0);
+                return Ok(Self::Evidence(Advice { resent, more, full, lingers }, reader.rest()));
             }
             REFUSED => Self::Refused {
                 id: reader.varint32()?.checked_sub(1),
@@ -188,7 +190,7 @@ mod tests {
     fn replies_round_trip() {
         let refusals = REFUSALS.map(|refusal| Reply::Refused { id: Some(3), refusal, reason: "no" });
         let others = [
-            Reply::Evidence(Advice { resent: true, more: false, full: true }, b"proof"),
+            Reply::Evidence(Advice { resent: true, more: false, full: true, lingers: true }, b"proof"),
             Reply::Evidence(Advice { more: true, ..Advice::default() }, b""),
             Reply::Relays(Box::new(RelayList {
                 serial: 2,

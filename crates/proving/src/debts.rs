@@ -34,7 +34,6 @@ impl Debts {
     pub(crate) fn note(&self, query: &OpenQuery, budget: &Budget, feed: &Feed, end: Epoch) {
         let (mut debts, &OpenQuery { mut owed, reached, charged_from, .. }) = (self.lock(), query);
         let not_before = budget.charge(&mut owed, 0, end);
-        // A query that lingers waits too, but is not costly.
         let is_delayed = query.is_costly && query.not_before >= end;
         if is_delayed || !debts.is_empty() && debts.contains_key(&key(&debts, query)) {
             let key = key(&debts, query);

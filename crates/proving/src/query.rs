@@ -21,7 +21,7 @@ pub struct OpenQuery {
     pub stream: Stream,
     /// Who opened it, and so owes its debt.
     pub(crate) user: Option<User>,
-    /// Nothing is proven before this epoch has come, because it lingers or its budget is spent.
+    /// Nothing is proven before this epoch has come, because its budget is spent.
     pub(crate) not_before: Epoch,
     /// The view's end when it was opened.
     pub(crate) opened: Epoch,
@@ -40,7 +40,7 @@ pub struct OpenQuery {
     pub(crate) is_unweighed: bool,
     /// Whether it is over a fixed interval, and so has one result.
     pub(crate) is_fixed: bool,
-    /// For `ON CHANGE`: the view's end when its results were last found unchanged, and what that search has learnt.
+    /// The view's end when its results with `ON CHANGE` were last found unchanged, and what such searches have learnt.
     pub(crate) quiet: (Epoch, Quiet),
 }
 
@@ -86,12 +86,20 @@ impl OpenQuery {
     /// Whether it has `ON CHANGE` and nothing to send. It is then due again with the next view.
     #[inline]
     pub(crate) fn stays_quiet(&mut self, view: &View) -> bool {
-        let Plan { step, stride, .. } = *self.stream.plan();
-        let is_quiet = stride > step && self.quiet.1.holds(view, &mut self.stream);
+        let (plan, Cursor { first, known, .. }) = (self.stream.plan(), self.stream.cursor());
+        let is_quiet = plan.stride > plan.step
+            && plan.proof_due(&plan.schedule(first), known.0) >= view.end()
+            && self.quiet.1.holds(view, &mut self.stream);
         if is_quiet {
             self.quiet.0 = view.end();
         }
         is_quiet
+    }
+
+    /// If it is owed a proof of every epoch, whether its due results all equal its last.
+    #[inline]
+    pub(crate) fn is_unchanged(&mut self, view: &View) -> Option<bool> {
+        (self.stream.plan().stride == 1).then(|| self.quiet.1.holds(view, &mut self.stream))
     }
 
     /// Notes that it has moved on from `before` in a bundle of `bytes`, of which it may have caused any part.

@@ -31,8 +31,6 @@ pub struct Config {
     pub lowest_serial: u32,
     /// One query's bytes a second.
     pub query_bytes_per_second: u64,
-    /// Epochs that a result may wait, to share a packet with the next of its query.
-    pub linger_epochs: u64,
 }
 
 /// What a driver must do for its [`Proving`].
@@ -190,13 +188,14 @@ impl Source for Proving {
         self.relays.as_deref()
     }
 
-    fn open(&mut self, user: User, entry: &Entry<'_>, _: Revision) -> Result<OpenQuery, Declined> {
+    fn open(&mut self, user: User, entry: &Entry<'_>, revision: Revision) -> Result<OpenQuery, Declined> {
         let query = entry.text.parse::<Query>().map_err(Declined::invalid)?;
         let plan = Plan::new(&self.config.feed, &query);
         let stream =
             Stream::new(plan.map_err(Declined::invalid)?, entry.cursor).map_err(Declined::invalid)?;
         let edge =
             |time_ns: u64| time_ns.saturating_sub(self.config.feed.genesis_ns) / self.config.feed.epoch_ns;
+        let stream = stream.reading_quotes(revision >= Revision::QUOTES);
         let mut stream = stream.until(query.interval.as_ref().map_or(Epoch::MAX, |it| Epoch(edge(it.end))));
         self.newest.iter().for_each(|(view, _)| stream.look_up_prefix(view));
         let declined = self.tamper.as_mut().and_then(|tamper| tamper.declines(stream.plan()));
@@ -235,6 +234,12 @@ impl Source for Proving {
         let steps = self.end.0.saturating_sub(query.cursor().known.0) / query.stream.plan().step;
         counted(&self.panics, || query.stream.estimate(view))
             .is_some_and(|it| it.bytes / steps.max(1) > HEAVY_BYTES)
+    }
+
+    #[inline]
+    fn is_unchanged(&mut self, query: &mut OpenQuery) -> Option<bool> {
+        let (view, _) = self.newest.as_ref().filter(|(view, _)| query.is_of(view))?;
+        counted(&self.panics, || query.is_unchanged(view))?
     }
 
     #[inline]
@@ -304,9 +309,6 @@ impl Source for Proving {
             } else if query.cursor() != before {
                 query.note_bundle(before, out.len() - start, &self.budget);
                 self.tamper.iter_mut().for_each(|tamper| tamper.note(id, &query.stream, query.opened));
-                if query.stream.plan().step <= self.config.linger_epochs && query.due() >= self.end {
-                    query.not_before = Epoch(self.end.0 + self.config.linger_epochs);
-                }
             }
         }
         declined

@@ -13,9 +13,6 @@ use tickproof_udp::Interface;
 
 use crate::Certificate;
 
-/// Subscribers take a result that is much later than this for lost, and ask for it again.
-pub const MAX_LINGER: Duration = Duration::from_millis(100);
-
 /// All that a relay needs, none of it a secret of the exchange's.
 #[derive(Clone)]
 pub struct Config {
@@ -46,10 +43,6 @@ pub struct Config {
     /// they pass by the firewall and traffic control, and need `CAP_NET_RAW`. Turn it on where the relay's processor is
     /// what limits it. See `journal/raw-frames.md`.
     pub raw: Option<Arc<Interface>>,
-    /// How long a result may wait to share a packet with the next of its query, at most [`MAX_LINGER`]. That halves
-    /// the packets of queries that are due in every epoch. It is off by default because it doubles their wait, and
-    /// suits a relay whose link counts packets. See `journal/linger.md`.
-    pub linger: Duration,
     /// Lets subscribers use TLS on the listener's port.
     pub certificate: Option<Arc<Certificate>>,
     /// Refuses subscribers who do not use TLS, which leaves out datagrams too.
@@ -126,7 +119,6 @@ impl Config {
             threads: std::thread::available_parallelism().map_or(1, usize::from).min(4),
             datagrams: true,
             raw: None,
-            linger: Duration::ZERO,
             certificate: None,
             tls_only: false,
             tamper: None,
@@ -137,7 +129,6 @@ impl Config {
     /// Fails if the settings contradict each other, or the folder.
     pub fn check(&self) -> Result<()> {
         ensure!(self.threads > 0, "a relay needs a thread");
-        ensure!(self.linger <= MAX_LINGER, "a relay lingers for at most {MAX_LINGER:?}");
         ensure!(self.certificate.is_some() || !self.tls_only, "a relay needs a certificate to use only TLS");
         ensure!(self.uses_datagrams() || self.raw.is_none(), "only datagrams leave as raw frames");
         ensure!(
@@ -169,8 +160,8 @@ impl Config {
             packets_per_second: share(self.limits.packets_per_second),
             buffered_bytes: self.limits.buffered_bytes / 2,
             machines: self.threads,
-            first_seats: machine::Limits::default().first_seats,
             admission,
+            ..machine::Limits::default()
         }
     }
 
@@ -179,7 +170,6 @@ impl Config {
             feed: self.feed.feed,
             lowest_serial: self.feed.lowest_serial,
             query_bytes_per_second: self.limits.query_bytes_per_second,
-            linger_epochs: self.epochs_in(self.linger),
         }
     }
 

@@ -24,6 +24,6 @@ pub mod websocket;
 mod worker;
 
 pub use certificate::Certificate;
-pub use config::{Config, Limits, MAX_LINGER};
+pub use config::{Config, Limits};
 pub use relay::Relay;
 pub use tickproof_proving::abort_on_other_panics;

@@ -78,9 +78,6 @@ pub struct Args {
     /// Never send packets faster than this many a second; 0 sets no limit [default: 1000000]
     #[arg(long, value_name = "N")]
     pace: Option<u64>,
-    /// Let a result wait this long to share a packet with the next, which saves CPU and packets. At most 100ms
-    #[arg(long, value_name = "TIME", default_value = "0ms", value_parser = humantime::parse_duration)]
-    linger: Duration,
     /// Send every update by TCP, and leave the UDP port closed
     #[arg(long)]
     no_datagrams: bool,
@@ -121,7 +118,6 @@ impl Args {
         config.keep_summaries = self.keep_summaries.unwrap_or(config.keep_summaries);
         config.threads = self.threads.map_or(config.threads, usize::from);
         config.raw = self.raw.as_ref().map(|name| open_raw(name, config.threads)).transpose()?;
-        config.linger = self.linger;
         config.datagrams = !self.no_datagrams;
         if let (Some(chain), Some(key)) = (&self.tls_cert, &self.tls_key) {
             config.certificate = Some(Certificate::load(chain, key).map_err(bad_input)?.into());

@@ -148,6 +148,7 @@ impl<S: Source> Relay<S> {
                 lacking.fill(false);
             }
             lease.marks.note_repair(now);
+            lease.lingering.note_loss(now);
             self.stats.repairs += 1;
             // The repair does not wait behind the live updates.
             if lease.filing.queue(self.queues.end()) == Some(Queue::Live) {

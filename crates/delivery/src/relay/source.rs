@@ -42,6 +42,9 @@ pub trait Source {
     /// Whether even one step of a stream that is not quick takes megabytes.
     fn is_heavy(&self, stream: &Self::Stream) -> bool;
 
+    /// For a due stream that is owed a proof of every epoch, whether its due results surely equal its last.
+    fn is_unchanged(&mut self, stream: &mut Self::Stream) -> Option<bool>;
+
     /// Hears of the streams that are about to be proven, so that it can have the processor fetch what they need.
     #[inline]
     fn fetch_ahead<'a>(&mut self, _streams: impl Iterator<Item = &'a Self::Stream> + Clone)

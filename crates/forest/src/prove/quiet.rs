@@ -1,4 +1,4 @@
-//! Tells when the results of an `ON CHANGE` query cannot have changed, so that their proof may wait.
+//! Tells when the results of a query cannot have changed, so that their proof may wait.
 //!
 //! A result changes only if a matching trade enters or leaves its window. Trades are judged by each epoch's bounds, so a
 //! mistake costs a packet, and never delays a change.
@@ -28,15 +28,12 @@ pub struct Quiet {
 }
 
 impl Quiet {
-    /// Whether the stream's due results all equal its last, and their proof is not due yet. The stream may only move on.
+    /// Whether the stream's due results all equal its last. The stream may only move on.
     pub fn holds(&mut self, view: &View, stream: &mut Stream) -> bool {
         let (schedule, end) = (stream.schedule, view.state.end);
         let (Some(from), Some(to)) = (schedule.last_end(stream.known), schedule.last_end(end)) else {
             return false;
         };
-        if stream.plan.proof_due(&schedule, stream.known) < view.end() {
-            return false;
-        }
         // What a result says of the sources is part of it.
         if let Some(standing) = view.standing()
             && (standing.since.0 >= from

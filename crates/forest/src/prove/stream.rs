@@ -28,6 +28,7 @@ pub struct StreamKey {
     stretch: Option<Stretch>,
     stop: u64,
     ahead: Ahead,
+    reads_quotes: bool,
 }
 
 /// A guess at what it takes to bring a stream up to date, made without proving anything.
@@ -63,6 +64,8 @@ pub struct Stream {
     /// The edge from which nothing more is due.
     pub(super) stop: u64,
     pub(super) ahead: Ahead,
+    /// See [`Self::reading_quotes`].
+    pub(super) reads_quotes: bool,
     pub(super) lanes: Lanes,
     pub(super) held: Held,
 }
@@ -84,6 +87,7 @@ impl Stream {
             is_left: false,
             stop: u64::MAX,
             ahead: Ahead::Never,
+            reads_quotes: false,
             lanes: Lanes::default(),
             held: Held::default(),
         };
@@ -109,6 +113,16 @@ impl Stream {
         Self { stop: stop.0, ..self }
     }
 
+    /// The same for a subscriber that may or may not read quotes, and the other forms that release 0.5.0 lacks.
+    pub fn reading_quotes(self, reads_quotes: bool) -> Self {
+        Self { reads_quotes, ..self }
+    }
+
+    /// Whether its subscriber [reads quotes](Self::reading_quotes).
+    pub fn reads_quotes(&self) -> bool {
+        self.reads_quotes
+    }
+
     /// Goes back or ahead to where the subscriber says that it is. On an error nothing changes.
     pub fn rewind(&mut self, cursor: Cursor) -> Result<(), Malformed> {
         if cursor != self.cursor() {
@@ -126,6 +140,7 @@ impl Stream {
     /// The same subscription at `cursor`, without anything that has been worked out.
     pub fn anew_at(&self, cursor: Cursor) -> Result<Self, Malformed> {
         let mut new = Self::new(self.plan().clone(), cursor)?.until(Epoch(self.stop));
+        new.reads_quotes = self.reads_quotes;
         if self.ahead != Ahead::Never {
             new.send_ahead();
         }
@@ -134,7 +149,7 @@ impl Stream {
 
     /// What its next bundle depends on.
     pub fn key(&self) -> StreamKey {
-        let Self { schedule, known, holds, siblings, stints_since, stop, ahead, .. } = *self;
+        let Self { schedule, known, holds, siblings, stints_since, stop, ahead, reads_quotes, .. } = *self;
         let is_past = self.plan.lists_trades || schedule.shaping_first(known) == 0;
         let passed = known >= schedule.first && is_past;
         let first = (passed, if passed { schedule.next_end(known) } else { schedule.first });
@@ -149,6 +164,7 @@ impl Stream {
             stretch: self.held_stretch(),
             stop,
             ahead,
+            reads_quotes,
         }
     }
 

@@ -156,12 +156,7 @@ pub fn run(mut workload: Workload, subscribers: u64, seconds: u64) -> Result<()>
         (0..subscribers).into_par_iter().map_init(Prover::default, member).collect::<Result<_>>()?;
     let mut wire = Counter { members, costs: Vec::new(), since: Instant::now(), replies: Vec::new() };
     let start = |seed| {
-        let proving = tickproof_proving::Config {
-            feed,
-            lowest_serial: 1,
-            query_bytes_per_second: 2 << 20,
-            linger_epochs: 0,
-        };
+        let proving = tickproof_proving::Config { feed, lowest_serial: 1, query_bytes_per_second: 2 << 20 };
         let config = relay::Config {
             feed,
             limits: Limits { admission: false, ..Limits::default() },

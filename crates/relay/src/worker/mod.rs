@@ -7,7 +7,7 @@ mod handshakes;
 mod nonces;
 
 use std::io::ErrorKind;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use mio::{Events, Poll, Token};
 use tickproof_core::{MS, Nanos, SECOND, nanos};
@@ -125,7 +125,10 @@ impl<'a> Worker<'a> {
         for mail in self.shared.mailboxes[self.index].take() {
             match mail {
                 Mail::View(view) => {
+                    let ended = Duration::from_nanos(view.feed().start_ns(view.end()));
+                    let age = (UNIX_EPOCH + ended).elapsed().map_or(-1, nanos);
                     self.machine.source_mut().set_view(view);
+                    self.machine.handle_age(age, self.now());
                     self.machine.handle_epoch(now);
                 }
                 Mail::Relays(list) => self.machine.source_mut().set_relays(list),

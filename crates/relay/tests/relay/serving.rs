@@ -5,7 +5,6 @@ use std::net::TcpListener;
 
 use tickproof_core::{Epoch, Refusal};
 use tickproof_protocol::Entry;
-use tickproof_relay::MAX_LINGER;
 
 use crate::peer::{EVERYTHING, Note, Peer, VWAP, dial, hold};
 use crate::source::{Source, wait_until};
@@ -100,24 +99,6 @@ fn a_relay_whose_disk_predates_a_key_refuses_those_who_have_seen_it() {
     let mut peer = Peer::connect(&source, &relay).knowing(11);
     peer.subscribe(VWAP, source.newest());
     hold(&mut source, &mut [peer], 1);
-}
-
-#[test]
-fn lingering_halves_the_packets_of_quick_queries_and_delays_no_other() {
-    let mut source = Source::new(100);
-    let relay = source.relay(|config| config.linger = MAX_LINGER);
-    let mut quick = Peer::held(&source, &relay, VWAP);
-    let mut slow = Peer::held(&source, &relay, &format!("{VWAP} EVERY 300ms"));
-    for _ in 0..40 {
-        source.step(1);
-        slow.follow(&source);
-        while quick.due() < source.newest() {
-            quick.read_frame();
-        }
-    }
-    assert!(quick.bundles <= 22, "{} packets", quick.bundles);
-    slow.assert_exact(&source);
-    source.oracle.assert_exact(VWAP, &quick.queries[0].1);
 }
 
 #[test]

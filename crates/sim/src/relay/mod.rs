@@ -97,7 +97,6 @@ impl Relay {
             feed,
             lowest_serial: 0,
             query_bytes_per_second: QUERY_BYTES_PER_SECOND,
-            linger_epochs: 0,
         };
         let source = Proving::new(config).tampered(Some(Box::new(Misconduct {
             liar,

@@ -32,6 +32,7 @@ mod by_datagram {
     mod freshness;
     mod holds;
     mod liars;
+    mod linger;
     mod load;
     mod long_steps;
     mod neighbours;
@@ -55,6 +56,7 @@ mod by_stream {
     mod freshness;
     mod holds;
     mod liars;
+    mod linger;
     mod load;
     mod long_steps;
     mod neighbours;

@@ -86,7 +86,7 @@ impl<S: Source> Relay<S> {
     }
 
     #[inline]
-    fn take_turn(&mut self, due: &Due, wire: &mut impl Wire, now: Nanos) -> Cost {
+    fn take_turn(&mut self, due: &mut Due, wire: &mut impl Wire, now: Nanos) -> Cost {
         self.frames.clear();
         match &self.leases[due.slot as usize].route {
             Route::Stream(route) if route.is_blocked => Cost::default(),
@@ -95,7 +95,7 @@ impl<S: Source> Relay<S> {
             _ => {
                 let is_paused = self.leases[due.slot as usize].is_paused();
                 self.gather_notices(due.slot, now);
-                let slow_queries = if is_paused { 0 } else { self.prove(due, now) };
+                let slow_queries = if is_paused || self.lingers(due, now) { 0 } else { self.prove(due, now) };
                 self.source.amend(&mut self.frames);
                 Cost { slow_queries, ..self.send(due, wire, now) }
             }
