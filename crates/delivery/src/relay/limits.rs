@@ -9,7 +9,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use tickproof_protocol::Intent;
 
 use super::Declined;
-use crate::relay::tuning::SHARES;
+use crate::relay::tuning::{MARKS_PER_SECOND, SHARES};
 
 /// What subscribers may use of a relay. Past a limit it refuses or delays, and never sends less.
 #[derive(Clone, Copy, Debug)]
@@ -34,6 +34,8 @@ pub struct Limits {
     pub machines: usize,
     /// Joiners that this machine admits at once while it is idle. More come as fast as their load can be measured.
     pub first_seats: usize,
+    /// The leases that this machine marks each second, to measure its link. A model of a small machine needs fewer.
+    pub marks_per_second: usize,
     /// Whether strangers are kept out for the load's sake. Turn it off only to measure capacity.
     pub admission: bool,
 }
@@ -51,6 +53,7 @@ impl Default for Limits {
             buffered_bytes: 256 << 20,
             machines: 1,
             first_seats: 128,
+            marks_per_second: MARKS_PER_SECOND,
             admission: true,
         }
     }

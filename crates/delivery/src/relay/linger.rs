@@ -91,7 +91,7 @@ impl<S: Source> Relay<S> {
         }
         let spare = self.lateness.note(now).map_or(-NEVER, |late| ARRIVAL - self.epoch - late);
         let Some(round_trip) = marks.baseline else {
-            due.wants_mark |= spare > 0 && marks.is_due(0, now);
+            due.wants_mark |= spare > 0 && marks.is_due(1, 0, now);
             return false;
         };
         if round_trip / 2 > spare {

@@ -134,11 +134,10 @@ impl Marks {
         }
     }
 
-    /// Whether to mark its next update, as one of so many `leases`.
+    /// Whether to mark its next update, as one of so many `leases`, of which `marked` are.
     #[inline]
-    pub fn is_due(&self, leases: usize, now: Nanos) -> bool {
-        now >= self.rests_until
-            && (u64::from(self.lot) * leases as u64) >> u32::BITS < MARKS_PER_SECOND as u64
+    pub fn is_due(&self, marked: usize, leases: usize, now: Nanos) -> bool {
+        now >= self.rests_until && (u64::from(self.lot) * leases as u64) >> u32::BITS < marked as u64
     }
 
     /// Notes a mark, and says when its echo is due. One a second bounds what a subscriber's echoes cost and can do.

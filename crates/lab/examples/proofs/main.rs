@@ -6,9 +6,11 @@
 //! relay's live threads. `-- stages RATE SYMBOLS EPOCHS [LISTED]` times each stage of an epoch's way to a relay.
 //! `-- texts RATE SYMBOLS PERCENT QUERY…` times each query on a market with that percentage of odd lots.
 //! `-- account WORKLOAD [SUBSCRIBERS] [SECONDS] [SEED]` counts each group's bytes, sends and packets, with churn.
+//! `-- catch-up WORKLOAD [SUBSCRIBERS]` times a crowd that has missed from half a second to half a minute.
 //! With `SIGN_PROGRESS=1` in the environment, the feed signs its publishers' progress.
 
 mod account;
+mod catch_up;
 mod idle;
 mod mix;
 mod seat;
@@ -33,7 +35,7 @@ fn main() -> Result<()> {
     let number = |index: usize, default: u64| args.get(index).map_or(Ok(default), |text| text.parse());
     match args
         .first()
-        .context("name a workload file, or account, sweep, idle, stages, texts or serve")?
+        .context("name a workload file, or account, catch-up, sweep, idle, stages, texts or serve")?
         .as_str()
     {
         "sweep" => sweep::run(number(1, 1000)? as u32),
@@ -55,6 +57,10 @@ fn main() -> Result<()> {
             workload.duration = Duration::from_secs(number(3, workload.duration.as_secs())?);
             workload.seed = number(4, workload.seed)?;
             account::run(workload, number(2, 2000)?)
+        }
+        "catch-up" => {
+            let workload = Workload::load(Path::new(args.get(1).context("name a workload file")?))?;
+            catch_up::run(workload, number(2, 5000)?, &[500, 1000, 2000, 3000, 5000, 10_000, 30_000])
         }
         "serve" => {
             let workload = Workload::load(Path::new(args.get(1).context("name a workload file")?))?;

@@ -7,6 +7,7 @@ use std::time::Duration;
 use tickproof_delivery::Choice;
 use tickproof_market::{Burst, Market, MarketSpec};
 
+use super::audience::Audience;
 use super::{Bottleneck, Setup};
 use crate::judge::Waits;
 use crate::net::{Link, Unit};
@@ -17,6 +18,8 @@ const STAGE_MS: u64 = 2000;
 const STAGE_JOINERS: usize = 3000;
 /// How long the crowd then has to get used to its bottleneck. That ends with an epoch in which `ALIGNED` queries are due.
 const LIMITED_MS: u64 = 2700;
+/// How much longer an audience calms down, since each browser dials a standby, and how long it is then measured for.
+const AUDIENCE_MS: [u64; 2] = [2000, 5000];
 
 /// A world with a crowd in it.
 pub struct Crowd {
@@ -28,6 +31,7 @@ pub struct Crowd {
     pub demand: Usage,
     /// Draws its queries.
     pub mix: Mix,
+    audience: Option<Audience>,
     /// When the trouble starts.
     pub settled_at: Duration,
     /// How many refusals each relay had sent by then.
@@ -52,7 +56,9 @@ impl Crowd {
     pub fn settle(setup: Setup) -> Self {
         let history_ms = 1000 * setup.history_s;
         let joining_ms = STAGE_MS * setup.subscribers.div_ceil(STAGE_JOINERS).max(1) as u64;
-        let settled_at = ms(history_ms + joining_ms + (1 + setup.steps) * STAGE_MS + LIMITED_MS);
+        let measuring_ms = if setup.is_audience { AUDIENCE_MS.iter().sum() } else { 0 };
+        let settled_at =
+            ms(history_ms + joining_ms + measuring_ms + (1 + setup.steps) * STAGE_MS + LIMITED_MS);
         let market = market(setup, settled_at);
         let mut world = World::new(setup.paths, setup.relays, setup.seed);
         world.exchange.trading = Trading::Market(market.clone());
@@ -60,25 +66,38 @@ impl Crowd {
         world.set_transport(setup.transport);
         (setup.prepare)(&mut world);
         world.run(history_ms);
-        let mix = Mix::new(market, ms(history_ms));
+        let audience = setup.is_audience.then(|| Audience::new(market.clone()));
+        let (mix, demand) = (Mix::new(market, ms(history_ms)), Usage::default());
         let mut crowd =
-            Self { world, setup, demand: Usage::default(), mix, settled_at, earlier_refusals: Vec::new() };
-        crowd.join(setup.subscribers, joining_ms);
-        crowd.world.run(STAGE_MS);
+            Self { world, setup, demand, mix, audience, settled_at, earlier_refusals: Vec::new() };
+        match &mut crowd.audience {
+            Some(audience) => audience.seat(&mut crowd.world, setup.subscribers, joining_ms),
+            None => _ = crowd.join(setup.subscribers, joining_ms),
+        }
+        crowd.run(STAGE_MS);
+        let work = setup.is_audience.then(|| crowd.measure_each());
         for step in 1..=setup.steps {
             let usage = crowd.measure(STAGE_MS);
             // Later on, the bottleneck may already disturb the crowd.
-            if step <= setup.steps.div_ceil(2) {
+            if step <= setup.steps.div_ceil(2) && work.is_none() {
                 crowd.demand = usage;
             }
             crowd.limit(setup.load * step as f64 / setup.steps as f64);
             if setup.is_even {
-                crowd.even_out();
+                crowd.even_out(work.clone().unwrap_or_else(|| crowd.results_of_each()));
             }
         }
-        crowd.world.run(LIMITED_MS);
+        crowd.run(LIMITED_MS);
         crowd.earlier_refusals = crowd.world.relays.iter().map(|relay| relay.stats().refused).collect();
         crowd
+    }
+
+    /// Lets so many milliseconds pass, in which members of an audience leave and are replaced.
+    pub fn run(&mut self, milliseconds: u64) {
+        match &mut self.audience {
+            Some(audience) => audience.run(&mut self.world, milliseconds),
+            None => self.world.run(milliseconds),
+        }
     }
 
     /// The numbers of those who were in before the trouble.
@@ -158,7 +177,7 @@ impl Crowd {
     /// Lets so many milliseconds pass and one second more, and returns the span without that second.
     pub fn watch(&mut self, milliseconds: u64) -> Range<Duration> {
         let start = self.world.now();
-        self.world.run(milliseconds + 1000);
+        self.run(milliseconds + 1000);
         start..start + ms(milliseconds)
     }
 
@@ -176,7 +195,7 @@ impl Crowd {
     /// Lets so many milliseconds pass, and says what the relays took in the average second, rebuilding left out.
     fn measure(&mut self, milliseconds: u64) -> Usage {
         let before = self.usage();
-        self.world.run(milliseconds);
+        self.run(milliseconds);
         let after = self.usage();
         let rebuilding = self.world.relays.iter().map(|relay| relay.rebuild_cost);
         let rate = |of: fn(Usage) -> f64| (of(after) - of(before)) / ms(milliseconds).as_secs_f64();
@@ -188,16 +207,30 @@ impl Crowd {
         }
     }
 
-    fn even_out(&mut self) {
-        let World { net, relays, users, .. } = &mut self.world;
-        let mut results = vec![0.0; relays.len()];
-        for user in users.iter() {
+    /// Sets the demand of an audience, whose queries differ too much for a short look, and gives each relay's work.
+    fn measure_each(&mut self) -> Vec<f64> {
+        let used = |it: &Self| Vec::from_iter(it.world.relays.iter().map(|relay| relay.processor.used));
+        self.run(AUDIENCE_MS[0]);
+        let before = used(self);
+        self.demand = self.measure(AUDIENCE_MS[1]);
+        used(self).into_iter().zip(before).map(|(after, before)| (after - before).as_secs_f64()).collect()
+    }
+
+    fn results_of_each(&self) -> Vec<f64> {
+        let mut results = vec![0.0; self.world.relays.len()];
+        for user in &self.world.users {
             user.relay().inspect(|relay| results[*relay] += 1.0 / f64::from(user.queries[0].step));
         }
+        results
+    }
+
+    /// Sizes each relay's bottleneck in proportion to its `work`.
+    fn even_out(&mut self, work: Vec<f64>) {
+        let World { net, relays, .. } = &mut self.world;
         let (mean, have_own_links) =
-            (results.iter().sum::<f64>() / relays.len() as f64, net.links.len() == relays.len());
-        for (number, relay) in relays.iter_mut().enumerate().filter(|(number, _)| results[*number] > 0.0) {
-            let size = results[number] / mean;
+            (work.iter().sum::<f64>() / relays.len() as f64, net.links.len() == relays.len());
+        for (number, relay) in relays.iter_mut().enumerate().filter(|(number, _)| work[*number] > 0.0) {
+            let size = work[number] / mean;
             (relay.processor.cores, relay.rebuild_cost) =
                 (relay.processor.cores * size, relay.rebuild_cost.mul_f64(size));
             if have_own_links {
@@ -261,7 +294,7 @@ fn market(setup: Setup, settled_at: Duration) -> Arc<Market> {
         rate: setup.trades_per_symbol * u64::from(setup.symbols),
         symbols: setup.symbols,
         burst: Vec::from_iter(setup.has_burst.then_some(burst)),
-        ..MarketSpec::default()
+        ..if setup.is_audience { Audience::market() } else { MarketSpec::default() }
     };
     Arc::new(Market::new(&spec, setup.seed).expect("the market is sound"))
 }

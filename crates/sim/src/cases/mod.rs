@@ -1,5 +1,6 @@
 //! Troubles that are staged on a crowd. [`Setup::play`] runs one, checks the promises, and gives its figures.
 
+pub mod audience;
 mod crowd;
 pub mod overload;
 pub mod passing;

@@ -64,6 +64,8 @@ pub struct Setup {
     pub is_even: bool,
     /// Draws a subscriber's query.
     pub query: fn(&Mix, &mut Random) -> String,
+    /// Whether the crowd is [a broker's audience](super::audience) instead, whose members come and go.
+    pub is_audience: bool,
     /// Sees the world before anybody joins.
     pub prepare: fn(&mut World),
     /// Decides all else.
@@ -97,6 +99,7 @@ impl Setup {
         steps: 1,
         is_even: false,
         query: Mix::short,
+        is_audience: false,
         prepare: |_| {},
         seed: 0,
     };
