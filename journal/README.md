@@ -30,6 +30,7 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | [last-prices-after-a-bust](last-prices-after-a-bust.md) | A relay states the page of the last trade that stands, and the verifier checks it |
 | [amendments-without-a-new-format](amendments-without-a-new-format.md) | Many amendments are served with no change to what is signed |
 | [publishers-progress](publishers-progress.md) | Every signature binds whether the publishers keep up, and each epoch's lag lies under later heads |
+| [silence-is-no-word](silence-is-no-word.md) | A subscriber goes by a standing for two seconds, so no relay can hide a lapse |
 | [logs-in-pieces](logs-in-pieces.md) | A long log of amendments is proven in pieces |
 | [starting-over](starting-over.md) | A refused query starts over before it ends |
 | **Exchange** | |
@@ -104,6 +105,7 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | [python-client](python-client.md) | Python does all the waiting, and Rust never blocks |
 | [browser](browser.md) | A committed WebAssembly build, with trades handed over as a table |
 | [timelines](timelines.md) | Each result belongs to one history |
+| [fewer-false-rewrites](fewer-false-rewrites.md) | Stints find the branch where keys do not, and `verify` asks the feed |
 | [stints](stints.md) | Every signature names the exchange's last stop, so that any rollback is told |
 | [register](register.md) | Nothing is signed until most witnesses have recorded it |
 | [proven-runs](proven-runs.md) | A start is from cold unless most members are known not to be rolled back |

@@ -69,6 +69,8 @@ The settings' versions count changes, so they say nothing where two histories ha
 
 ## What is weaker than it sounds
 
+The first two paragraphs are superseded by [silence-is-no-word](silence-is-no-word.md).
+
 A query with a step of an hour has no update to learn from. So an honest relay sends it the bare head, twice by datagram. A lying relay can withhold that until the next proof of time, since only a steady stream of signatures would show the omission, and that would cost every quiet subscriber bytes. It cannot change a result.
 
 Those heads were at first sent only when the standing changed. After an outage it changes in an epoch that is seconds old, whose head subscribers rightly ignore, so one on a stream heard 2.1 and 5.1 s after a live query did, in one run each.

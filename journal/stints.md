@@ -50,4 +50,4 @@ The property tests found the last two.
 - A majority of clocks that is set back with the disks begins no later stint. Watching the clocks for a restore of memory is superseded by [the register](register.md).
 - A place that names no stint is told whenever its last result lies within a stop, even a plain one. At first it took whichever stint it met, so a reader that resumed with `--after` was never told of a rollback. Printing the stint with every result would end the needless notice, at the price of a 24-byte value that each such reader must store.
 - A rollback to before a change of key leaves subscribers stale until the key is changed again, since they have retired the earlier one.
-- If two stints in a row were lost, the notice has no epoch, and also reaches a subscriber whose results all came before the branch.
+- If two stints in a row were lost, the notice has no epoch, and also reaches a subscriber whose results all came before the branch. That is partly superseded by [fewer-false-rewrites](fewer-false-rewrites.md).

@@ -1,6 +1,6 @@
 # What a subscriber cannot know
 
-These faults stay open. Each has a test that is expected to fail.
+These faults stay open. Each has a test that is expected to fail. The sections on receipts and recorders are superseded by [fewer-false-rewrites](fewer-false-rewrites.md).
 
 ## All of its clocks pause
 

@@ -28,6 +28,8 @@ The place also stores its last epoch. Without that, the count of repeated trades
 
 ## Recordings
 
+Since [fewer-false-rewrites](fewer-false-rewrites.md), a result that strays fails by default.
+
 | Option | Verdict |
 |---|---|
 | Store the zone's rules in the recording | Simple, but it does nothing for recordings that exist, and the rules would be only the recorder's word anyway |

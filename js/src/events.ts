@@ -157,6 +157,8 @@ export interface Stale {
 export interface SourcesBehind {
   event: "sources_behind";
   query: number;
+  /** False if it is only that no relay has shown otherwise for 2 s. */
+  proven: boolean;
 }
 
 /** No publisher is behind any longer. A result whose window reaches back into that time still says so. */

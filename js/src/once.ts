@@ -115,16 +115,19 @@ export async function symbols(
  * Checks a recording or a receipt with no network, and gives its results. Throws a `RecordingError` if it is
  * damaged, forged or cut short, has a gap, proves no result, or may be incomplete.
  * `lowestSerial` accepts signing keys that the feed's file has retired, and `acceptIncomplete` is as in `query`.
+ * `acceptOtherZoneRules` accepts results at other times than this release's zone rules give.
+ * It cannot tell whether a later recovery or rollback has given the results up. The command asks the feed.
  */
 export async function verify(
   feed: string,
   recording: Uint8Array,
-  options: { lowestSerial?: number; acceptIncomplete?: boolean; wasm?: Wasm } = {},
+  options: { lowestSerial?: number; acceptIncomplete?: boolean; acceptOtherZoneRules?: boolean; wasm?: Wasm } = {},
 ): Promise<Recorded[]> {
-  checkOptions(options, ["lowestSerial", "acceptIncomplete", "wasm"]);
+  checkOptions(options, ["lowestSerial", "acceptIncomplete", "acceptOtherZoneRules", "wasm"]);
   if (!(recording instanceof Uint8Array)) throw new TypeError("give the recording as a Uint8Array");
   const [module, results] = [await Module.instantiate(options.wasm), [] as Recorded[]];
-  module.write(JSON.stringify([feed, options.lowestSerial, options.acceptIncomplete ?? false]));
+  const { lowestSerial, acceptIncomplete, acceptOtherZoneRules } = options;
+  module.write(JSON.stringify([feed, lowestSerial, acceptIncomplete ?? false, acceptOtherZoneRules ?? false]));
   module.text(module.calls.start_check());
   for (let at = 0; at < recording.length; at += PIECE_BYTES) {
     module.write(recording.subarray(at, at + PIECE_BYTES));

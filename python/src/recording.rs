@@ -20,24 +20,29 @@ create_exception!(tickproof, RecordingError, PyValueError, "A recording does not
 
 /// Each result, after its query's text. It gives none unless all hold.
 #[pyfunction]
-#[pyo3(signature = (feed, path, lowest_serial, accept_incomplete))]
+#[pyo3(signature = (feed, path, lowest_serial, accept_incomplete, accept_other_zone_rules))]
 pub fn verify(
     py: Python<'_>,
     feed: PathBuf,
     path: PathBuf,
     lowest_serial: Option<u32>,
     accept_incomplete: bool,
+    accept_other_zone_rules: bool,
 ) -> PyResult<Vec<(String, Fields)>> {
     let feed = load_feed(feed).map_err(load_error)?;
     let unreadable = |error| file_error(path.display(), error);
     let unproven = |error: recording::RecordingError| {
-        let is_incomplete = matches!(error, recording::RecordingError::Incomplete(_));
-        let hint = if is_incomplete { ". To take it all the same, pass accept_incomplete=True" } else { "" };
+        let hint = match error {
+            recording::RecordingError::Incomplete(_) => ". To take it all the same, pass accept_incomplete=True",
+            recording::RecordingError::Strays { .. } => ". To take it all the same, pass accept_other_zone_rules=True",
+            _ => "",
+        };
         RecordingError::new_err(format!("{}: {error}{hint}", path.display()))
     };
     let mut file = File::open(&path).map_err(unreadable)?;
     let mut replay = Replay::new(feed.feed, lowest_serial.unwrap_or(feed.lowest_serial))
-        .accepting_incomplete(accept_incomplete);
+        .accepting_incomplete(accept_incomplete)
+        .accepting_other_zone_rules(accept_other_zone_rules);
     let (mut piece, mut entries, mut results) = (vec![0; PIECE_BYTES], Vec::new(), Vec::new());
     let (mut queries, mut windows) = (BTreeMap::new(), Windows::default());
     while let length @ 1.. = file.read(&mut piece).map_err(unreadable)? {

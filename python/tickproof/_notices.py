@@ -52,9 +52,13 @@ class Stale:
 
 @dataclass(frozen=True)
 class SourcesBehind:
-    """One of the feed's publishers is silent or lagging, so results may be `incomplete`."""
+    """One of the feed's publishers is silent or lagging, so results may be `incomplete`.
+
+    Unless it is `proven`, it is only that no relay has shown otherwise for 2 s.
+    """
 
     query: int
+    proven: bool
 
 
 @dataclass(frozen=True)

@@ -133,17 +133,25 @@ def symbols(
 
 
 def verify(
-    feed: StrPath, recording: StrPath, *, lowest_serial: int | None = None, accept_incomplete: bool = False
+    feed: StrPath,
+    recording: StrPath,
+    *,
+    lowest_serial: int | None = None,
+    accept_incomplete: bool = False,
+    accept_other_zone_rules: bool = False,
 ) -> list[Recorded]:
     """Checks a recording or a receipt with no network, and gives its results. None of them is fresh.
+
+    It cannot tell whether a later recovery or rollback has given them up. The command `tickproof verify` asks the feed.
 
     Args:
         lowest_serial: Accepts signing keys from this one on, whatever the feed's file has retired.
         accept_incomplete: Accepts a fixed interval through which the publishers did not keep up.
+        accept_other_zone_rules: Accepts results at other times than this release's zone rules give.
 
     Raises:
         RecordingError: It is damaged, forged or cut short, has a gap, proves no result, or may be incomplete.
     """
-    proven = _native.verify(feed, recording, lowest_serial, accept_incomplete)
+    proven = _native.verify(feed, recording, lowest_serial, accept_incomplete, accept_other_zone_rules)
     results = [(text, RESULTS[name](*fields)) for text, (name, fields) in proven]
     return [Recorded(text, result.start, result.end, result) for text, result in results]

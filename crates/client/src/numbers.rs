@@ -40,7 +40,7 @@ impl Numbers {
         | Event::CaughtUp { query }
         | Event::NeverTraded { query, .. }
         | Event::Stale { query }
-        | Event::SourcesBehind { query }
+        | Event::SourcesBehind { query, .. }
         | Event::SourcesCaughtUp { query }
         | Event::Rewritten { query, .. }
         | Event::Ended { query, .. }

@@ -115,6 +115,11 @@ impl Stint {
         }
     }
 
+    /// Itself and the stints before it, newest first, as far as they are among the `known` ones.
+    pub(crate) fn lineage(self, known: impl Iterator<Item = Self> + Clone) -> impl Iterator<Item = Self> {
+        std::iter::successors(Some(self), move |later| known.clone().find(|earlier| later.follows(earlier)))
+    }
+
     /// Whether both follow the same stint.
     pub fn is_sibling_of(&self, other: &Self) -> bool {
         self.0[LINK..] == other.0[LINK..]

@@ -40,8 +40,10 @@ pub fn write_event(out: &mut Vec<u8>, event: &Event) {
         Event::Result { .. }
         | Event::CaughtUp { .. }
         | Event::Stale { .. }
-        | Event::SourcesBehind { .. }
         | Event::SourcesCaughtUp { .. } => {}
+        Event::SourcesBehind { proven, .. } => {
+            out.extend_from_slice(if *proven { br#","proven":true"# } else { br#","proven":false"# })
+        }
         Event::Started { first, .. } => integer_field(out, "epoch", first.0),
         Event::Unchanged { answer, fresh, .. } => {
             integer_field(out, "epoch", answer.epoch().0);

@@ -117,8 +117,10 @@ impl Driver {
                 self.is_stale |= matches!(event, Event::Stale { .. });
                 self.subscription.change_quietly(|log| {
                     log.had_unknown_symbols |= matches!(event, Event::NeverTraded { .. });
-                    if let Event::SourcesBehind { .. } | Event::SourcesCaughtUp { .. } = event {
-                        log.are_sources_behind = Some(matches!(event, Event::SourcesBehind { .. }));
+                    match event {
+                        Event::SourcesBehind { proven, .. } => log.told_behind = Some(Some(proven)),
+                        Event::SourcesCaughtUp { .. } => log.told_behind = Some(None),
+                        _ => {}
                     }
                 });
                 self.push(Entry::notice(event));
@@ -148,7 +150,7 @@ impl Driver {
         let taken = self.subscription.taken.load(Relaxed);
         self.subscription.log.send_modify(|log| {
             // The client would have told of a lapse before a fresh result.
-            log.are_sources_behind = log.are_sources_behind.or(entry.was_fresh.then_some(false));
+            log.told_behind = log.told_behind.or(entry.was_fresh.then_some(None));
             log.enter(era);
             log.push(entry, taken);
             log.whole = whole;

@@ -47,8 +47,8 @@ pub(crate) struct Log {
     pub unprovable: Option<Epoch>,
     /// Whether it has told of symbols that had never traded. Only a new proof shows if they still have not.
     pub had_unknown_symbols: bool,
-    /// Whether the feed's sources are behind, once its client has had a fresh signature.
-    pub are_sources_behind: Option<bool>,
+    /// Once its client has judged the feed's sources: if they are behind, whether that is proven.
+    pub told_behind: Option<Option<bool>>,
     pub ages: Ages,
     pub end: Option<End>,
 }
@@ -63,7 +63,7 @@ impl Log {
             era: Era::default(),
             unprovable: None,
             had_unknown_symbols: false,
-            are_sources_behind: None,
+            told_behind: None,
             last: None,
             whole: None,
             ages: Ages::default(),

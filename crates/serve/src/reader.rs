@@ -41,8 +41,8 @@ pub(crate) struct Reader {
     youngest: Duration,
     /// Whether it started in the past, and is still owed `caught_up`.
     is_behind: bool,
-    /// Whether the last that it was told of the feed's sources is that they are behind.
-    are_sources_behind: bool,
+    /// If the last that it was told of the feed's sources is that they are behind, whether that was proven.
+    told_behind: Option<bool>,
     /// Heartbeats since the last event that it was sent.
     quiet_beats: u32,
     seat: Seat,
@@ -74,7 +74,7 @@ impl Reader {
             told: Told::Nothing,
             youngest: Duration::MAX,
             is_behind: place != Place::Newest && topic.timetable.count() != Some(1),
-            are_sources_behind: false,
+            told_behind: None,
             quiet_beats: 0,
             hub,
             topic,
@@ -135,11 +135,12 @@ impl Reader {
             self.tell(Event::Stale { query: QUERY });
         }
         // A reader may join a subscription, or move to another, in the middle of a lapse.
-        let are_behind = self.tap.log.borrow().are_sources_behind.unwrap_or(self.are_sources_behind);
-        match (std::mem::replace(&mut self.are_sources_behind, are_behind), are_behind) {
-            (false, true) => self.tell(Event::SourcesBehind { query: QUERY }),
-            (true, false) => self.tell(Event::SourcesCaughtUp { query: QUERY }),
-            _ => {}
+        let behind = self.tap.log.borrow().told_behind.unwrap_or(self.told_behind);
+        if std::mem::replace(&mut self.told_behind, behind) != behind {
+            self.tell(match behind {
+                Some(proven) => Event::SourcesBehind { query: QUERY, proven },
+                None => Event::SourcesCaughtUp { query: QUERY },
+            });
         }
         match entry.kind {
             Kind::Result(_) => self.send(entry, fresh),

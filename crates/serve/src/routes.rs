@@ -21,7 +21,7 @@ use crate::once::{self, Format};
 use crate::parameters::Parameters;
 use crate::place::{EventId, Place};
 use crate::reader::{Reader, opening};
-use crate::stream::{Claim, Stream};
+use crate::stream::{Claim, END, Stream};
 use crate::topic::Topic;
 use crate::{Guard, metrics};
 
@@ -105,7 +105,7 @@ impl Routes {
         let Some(place) = self.place(request, &parameters, &topic)? else { return Ok(empty()) };
         if matches!(place, Place::After(_)) && topic.due(place).is_none() {
             let event = Box::pin(once::rewrite(&self.hub, &topic, place, from)).await?;
-            let text = event.map(|event| [opening(place).as_bytes(), &event].concat());
+            let text = event.map(|event| [opening(place).as_bytes(), &event, END].concat());
             return Ok(text.map_or_else(empty, |text| whole(StatusCode::OK, EVENTS, text.into())));
         }
         let reader = Reader::new(self.hub.clone(), topic, place, from)?;

@@ -28,6 +28,9 @@ use crate::reader::Reader;
 const BATCH_EVENTS: usize = 16;
 const BATCH_BYTES: usize = 16 * 1024;
 
+/// The last bytes of a stream that is whole. A proxy may hide every other sign of a cut.
+pub(crate) const END: &[u8] = b": end\n\n";
+
 /// The body of a response to `/watch`.
 pub(crate) struct Stream {
     reader: Reader,
@@ -91,6 +94,7 @@ impl Stream {
             self.send(socket, &texts, &mut backlog).await?;
             texts.clear();
         }
+        self.send(socket, &[END.into()], &mut backlog).await?;
         // An empty chunk tells a stream that has ended from one that was cut.
         self.send(socket, &[], &mut backlog).await?;
         SockRef::from(socket).set_linger(None)

@@ -49,15 +49,15 @@ pub extern "C" fn symbols() -> bool {
 }
 
 /// Starts on a recording. The input is a JSON list of the feed file, a lowest serial in place of its own, and whether
-/// to accept an interval that may be incomplete.
+/// to accept an interval that may be incomplete, and other zone rules.
 #[unsafe(no_mangle)]
 pub extern "C" fn start_check() -> bool {
     attempt(|input, _| {
-        let (feed, lowest_serial, accepts): (String, Option<u32>, bool) =
+        let (feed, lowest_serial, incomplete, other_rules): (String, Option<u32>, bool, bool) =
             serde_json::from_slice(input).map_err(|error| throw("TypeError", error))?;
         let file = read_feed(&feed)?;
         let replay =
-            Replay::new(file.feed, lowest_serial.unwrap_or(file.lowest_serial)).accepting_incomplete(accepts);
+            Replay::new(file.feed, lowest_serial.unwrap_or(file.lowest_serial)).accepting_incomplete(incomplete).accepting_other_zone_rules(other_rules);
         CHECK.set(Some(Check { replay, queries: BTreeMap::new(), entries: VecDeque::new() }));
         Ok(())
     })
@@ -70,9 +70,11 @@ pub extern "C" fn check() -> bool {
         with(|check| {
             let mut entries = Vec::new();
             check.replay.read(input, &mut entries).map_err(|error| {
-                let is_incomplete = matches!(error, RecordingError::Incomplete(_));
-                let hint =
-                    if is_incomplete { ". To take it all the same, pass acceptIncomplete: true" } else { "" };
+                let hint = match error {
+                    RecordingError::Incomplete(_) => ". To take it all the same, pass acceptIncomplete: true",
+                    RecordingError::Strays { .. } => ". To take it all the same, pass acceptOtherZoneRules: true",
+                    _ => "",
+                };
                 throw("RecordingError", format!("{error}{hint}"))
             })?;
             check.entries.extend(entries);

@@ -1,11 +1,13 @@
-//! `tickproof verify`: checks a recording offline.
+//! `tickproof verify`: checks a recording.
+
+mod present;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, anyhow};
+use anyhow::{Context, Result, anyhow};
 use tickproof_client::load_feed;
 use tickproof_core::{Feed, Query, QueryId, Timeline};
 use tickproof_session::recording::{Entry, Extent, RecordingError, Replay};
@@ -20,10 +22,13 @@ const PIECE_BYTES: u64 = 4096;
 const OTHER_RULES: &str = "\nwarning: this release's rules for that time zone give other times than these results have; \
                            each is proven for the time that it states";
 
-/// Check a recording offline, and print its results
+/// Check a recording, and print its results
 ///
 /// Every result printed is what the exchange signed. Standard error names each query and the time that its results
 /// cover. A gap among them is an error. A recording does not prove that its results were fresh.
+///
+/// The proofs need no network. For a receipt, it then asks the feed's relays whether the exchange has given the result up
+/// since, and fails if so. If none answers within 3 s, it says that this was not checked.
 #[derive(clap::Args)]
 pub struct Args {
     /// The feed's public file
@@ -41,6 +46,12 @@ pub struct Args {
     /// Take an interval through which the feed's publishers did not keep up, so that it may lack trades
     #[arg(long)]
     accept_incomplete: bool,
+    /// Take results at other times than this release's zone rules give, each under the query that it does answer
+    #[arg(long)]
+    accept_other_zone_rules: bool,
+    /// Do not ask the feed whether a receipt's result still holds
+    #[arg(long)]
+    offline: bool,
     /// The recording, or - for standard input
     #[arg(value_name = "FILE")]
     recording: PathBuf,
@@ -50,7 +61,8 @@ pub fn run(args: Args) -> Result<()> {
     let file = load_feed(&args.feed).map_err(bad_input)?;
     let mut input = open(&args.recording)?;
     let mut replay = Replay::new(file.feed, args.lowest_serial.unwrap_or(file.lowest_serial))
-        .accepting_incomplete(args.accept_incomplete);
+        .accepting_incomplete(args.accept_incomplete)
+        .accepting_other_zone_rules(args.accept_other_zone_rules);
     if let Some(path) = &args.stamps {
         let stamps = fs::read(path).map_err(|error| unreadable(path, &error))?;
         replay
@@ -64,6 +76,7 @@ pub fn run(args: Args) -> Result<()> {
         renamed: BTreeSet::new(),
         results: 0,
         tallies: BTreeMap::new(),
+        marks: BTreeMap::new(),
     };
     while input
         .by_ref()
@@ -93,6 +106,17 @@ pub fn run(args: Args) -> Result<()> {
         note_exactly(&describe(extent, &file.feed));
         printer.tallies.remove(&extent.query.text).into_iter().for_each(|tally| errln!("  {tally}"));
     }
+    let asks = !args.offline && !printer.marks.is_empty();
+    let is_confirmed = asks
+        && present::confirm(&file, &printer.marks).with_context(|| args.recording.display().to_string())?;
+    if is_confirmed {
+        errln!("checked: the feed's present history still has each fixed interval's result");
+    }
+    if !is_confirmed || extents.iter().any(|extent| extent.query.interval.is_none()) {
+        let which = if is_confirmed { "the other results" } else { "these results" };
+        let why = if asks && !is_confirmed { ", since no relay has shown the present" } else { "" };
+        errln!("not checked: whether a later recovery or rollback has given {which} up{why}");
+    }
     errln!("verified {results} result{}", if results == 1 { "" } else { "s" });
     Ok(())
 }
@@ -118,6 +142,7 @@ struct Printer {
     results: u64,
     /// By their query's text.
     tallies: BTreeMap<String, Tally>,
+    marks: present::Marks,
 }
 
 impl Printer {
@@ -126,7 +151,9 @@ impl Printer {
         for entry in entries {
             if let Entry::Result(number, answer) = &entry {
                 self.results += 1;
-                self.tallies.entry(self.queries[number].text.clone()).or_default().note(answer);
+                let Query { text, interval, .. } = &self.queries[number];
+                self.tallies.entry(text.clone()).or_default().note(answer);
+                self.marks.extend(interval.as_ref().map(|_| (text.clone(), answer.mark())));
             }
             if let Entry::Result(number, answer) = &entry
                 && let Some(event) = answer.follows_rewrite().map(|rewrite| rewrite.event(QueryId(*number)))
@@ -196,6 +223,9 @@ fn failure(path: &Path, error: RecordingError, place: u64, results: u64) -> anyh
         }
         RecordingError::NotRecording => BadInput(format!("{name}: {reason}")).into(),
         RecordingError::Incomplete(_) => anyhow!("{name}: {reason}. {IF_ACCEPTED}"),
+        RecordingError::Strays { .. } => {
+            anyhow!("{name}: {reason}. To take it all the same, pass --accept-other-zone-rules")
+        }
         RecordingError::Gap { .. } => anyhow!("{name}: {reason}"),
         _ => anyhow!("{name} fails at byte {place}, after {results} verified results: {reason}"),
     }

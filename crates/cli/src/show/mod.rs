@@ -38,7 +38,11 @@ pub fn notice(event: &Event) -> Option<String> {
         }
         Event::CaughtUp { query } => format!("caught up: query {} has reached the present", query.0),
         Event::Stale { query } => format!("stale: query {} has no fresh result", query.0),
-        Event::SourcesBehind { query } => format!(
+        Event::SourcesBehind { query, proven: false } => format!(
+            "sources behind: query {}: nothing signed in the last 2 s shows that the publishers keep up",
+            query.0
+        ),
+        Event::SourcesBehind { query, proven: true } => format!(
             "sources behind: query {}: a publisher is silent or lagging, so results may be incomplete",
             query.0
         ),

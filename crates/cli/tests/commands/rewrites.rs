@@ -94,6 +94,33 @@ fn verify(network: &Network, recording: &str) -> Run {
     network.run(&["verify", "--feed=feed.toml", "--json", recording])
 }
 
+#[test]
+fn a_receipt_fails_once_its_result_is_lost_or_else_says_that_this_was_not_checked() {
+    let (network, epoch) = doomed();
+    for (receipt, epoch) in [("lost", epoch), ("kept", 0)] {
+        network.run(&["query", "--feed=feed.toml", "--record", receipt, &until(&network, epoch)]).succeeds();
+    }
+    restart(&network, roll_back);
+    watch(&network, &["--count=1", SLIDING]).succeeds();
+    // A starved machine can miss the time that relays have.
+    let answered = |receipt| {
+        let mut verdict = None;
+        wait_until("a relay answers", || {
+            let mut run = verify(&network, receipt);
+            !verdict.insert((run.exit_code(), run.stderr())).1.contains("no relay has shown")
+        });
+        verdict.unwrap()
+    };
+    let [lost, kept] = ["lost", "kept"].map(answered);
+    assert!(lost.0 == Some(1) && lost.1.contains("has since given up its history from epoch"), "{lost:?}");
+    assert!(kept.0 == Some(0) && kept.1.contains("present history still has"), "{kept:?}");
+
+    let offline = network.run(&["verify", "--feed=feed.toml", "--offline", "lost"]).succeeds();
+    assert!(offline.stderr().contains("not checked: whether a later recovery"));
+    network.kill_together(&MEMBERS).unwrap();
+    assert!(verify(&network, "lost").succeeds().stderr().contains("no relay has shown the present"));
+}
+
 /// Its cursor knows nothing of them, so no later run would record that they are lost.
 #[test]
 fn results_that_still_wait_for_a_command_are_not_recorded() {

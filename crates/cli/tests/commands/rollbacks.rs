@@ -108,8 +108,7 @@ fn a_rollback_is_told_before_any_result_and_restarts_are_not() {
 
 #[test]
 #[ignore = "long"]
-#[should_panic(expected = "it has no epoch")]
-fn known_issue_a_rollback_over_two_restarts_is_told_with_its_epoch() {
+fn a_rollback_over_two_restarts_is_told_with_its_epoch() {
     let network = Network::start(1);
     let mut running = watch(&network, &[]);
     publish(&network, "kept", 1);

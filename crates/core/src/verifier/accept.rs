@@ -134,6 +134,9 @@ impl Verifier {
             self.queue.push(Event::NeverTraded { query, symbols });
         }
         self.saw_standing(anchor.epoch(), anchor.standing(), now);
+        if self.standing_until().is_none() {
+            self.tell_standing(query, now);
+        }
         let (slot, results) = (self.queries.get_mut(query).expect("it had progress"), answers.len());
         answers.first().inspect(|first| slot.note_arrival(self.clock.age(first.epoch(), now), now));
         slot.bytes = slot.bytes.saturating_add(bytes as u32);
@@ -162,9 +165,9 @@ impl Verifier {
             return Ok(Outcome::Ignored);
         }
 
+        self.saw_standing(epoch, proof.head.head.standing, now);
         self.start_waiting(epoch, made, spread, now);
         self.cross(proof.head.head.serial, epoch)?;
-        self.saw_standing(epoch, proof.head.head.standing, now);
         self.set_timers(now);
         Ok(Outcome::Time { epoch, made })
     }

@@ -59,6 +59,8 @@ pub enum Event {
     SourcesBehind {
         /// The query.
         query: QueryId,
+        /// False if it is only that no relay has shown otherwise for 2 s. The event comes again if a signature proves it.
+        proven: bool,
     },
     /// None is any longer. A result whose window reaches back into that time still says so.
     SourcesCaughtUp {
@@ -146,7 +148,7 @@ impl Event {
             | Self::CaughtUp { query }
             | Self::NeverTraded { query, .. }
             | Self::Stale { query }
-            | Self::SourcesBehind { query }
+            | Self::SourcesBehind { query, .. }
             | Self::SourcesCaughtUp { query }
             | Self::Rewritten { query, .. }
             | Self::Ended { query, .. } => Some(*query),

@@ -18,6 +18,7 @@ use std::sync::Arc;
 pub use accept::Outcome;
 pub use clock::{Clock, FRESH_FOR, MS, NEVER, Nanos, SECOND, nanos};
 pub use event::{Event, Refusal};
+pub use lapses::STANDING_EVERY;
 pub use queries::Progress;
 pub use starts::Start;
 pub use stopwatch::Stopwatch;
@@ -26,7 +27,7 @@ use self::nonces::Nonces;
 use self::queries::Queries;
 use self::queue::Queue;
 use crate::recording::Recorder;
-use crate::{Epoch, Fetch, Keyring, Nonce, Query, QueryId, Standing};
+use crate::{Epoch, Fetch, Keyring, Nonce, Query, QueryId};
 
 /// One subscriber's queries, keys, nonces and waiting results.
 ///
@@ -48,8 +49,8 @@ pub struct Verifier {
     confirms: bool,
     /// Where the exchange has last been seen to resume. An earlier signature may be of a lost history.
     resumed: Epoch,
-    /// The newest epoch whose signature has told how the sources stand, and what it told.
-    standing: Option<Box<(Epoch, Standing)>>,
+    /// Once a signature has shown that the feed signs its sources' progress.
+    standing: Option<Box<lapses::Heard>>,
 }
 
 impl Verifier {
@@ -127,7 +128,7 @@ impl Verifier {
         self.set_timers(now);
     }
 
-    /// Reports each query that has turned stale.
+    /// Reports each query that has turned stale, and that the sources may be behind if nothing recent says otherwise.
     pub fn handle_timeout(&mut self, now: Nanos) {
         let now = self.clock.advance(now);
         while let Some(query) = self.queries.pop_stale(now) {
@@ -135,11 +136,14 @@ impl Verifier {
                 self.queue.push(Event::Stale { query });
             }
         }
+        if self.standing_until().is_some_and(|until| until <= now) {
+            self.review_standing(false, now);
+        }
     }
 
-    /// When the next query turns stale, unless a result comes first.
+    /// When there is next something to report, unless a signature comes first.
     pub fn poll_timeout(&self) -> Option<Nanos> {
-        self.queries.next_timer()
+        self.queries.next_timer().into_iter().chain(self.standing_until()).min()
     }
 
     /// The next event. A result's freshness is judged at this `now`, so call it only when the application is
@@ -235,5 +239,6 @@ impl Verifier {
         for query in self.queries().collect::<Vec<_>>() {
             self.queries.set_timer(query, &self.clock, now);
         }
+        self.review_standing(false, now);
     }
 }

@@ -60,8 +60,8 @@ pub(super) struct Slot {
     pub first: Epoch,
     /// The bytes of its updates since its last result.
     pub bytes: u32,
-    /// Whether the last that it was told of the sources is that they are behind.
-    pub is_told_behind: bool,
+    /// If the last that it was told of the sources is that they are behind, whether that was proven.
+    pub told_behind: Option<bool>,
     /// Whether its first result came fresh, or a fresh one has been taken. Otherwise it is a replay.
     is_live: Option<bool>,
     /// The least age at which the application has taken a result.
@@ -123,6 +123,11 @@ impl Slot {
         self.series.is_none() && self.added_at - made <= FRESH_FOR
     }
 
+    /// Whether it has started, and its next result can still come in time.
+    pub fn is_on_time(&self, clock: &Clock, now: Nanos) -> bool {
+        self.progress().is_some_and(|progress| now < self.overdue_at(progress.due, clock))
+    }
+
     /// When it is stale for want of the result for `due`.
     fn overdue_at(&self, due: Epoch, clock: &Clock) -> Nanos {
         let allowed = (FRESH_FOR - clock.span(self.step)).max(STALE_PAST_STEP);
@@ -162,7 +167,7 @@ impl Queries {
                 replay: replay.map(Box::new),
                 first: Epoch(0),
                 bytes: 0,
-                is_told_behind: false,
+                told_behind: None,
                 is_live: None,
                 youngest: NEVER,
                 is_warned: false,

@@ -146,7 +146,7 @@ impl Verifier {
             recorder.query(id.0, first, &slot.query);
         }
         self.queries.set_timer(id, &self.clock, now);
-        self.tell_standing(id);
+        self.tell_standing(id, now);
         first
     }
 }

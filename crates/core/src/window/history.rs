@@ -2,6 +2,8 @@
 //!
 //! Every signature names its history: a [`Timeline`] for each recovery, and within that a [`Stint`] for each stop.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
 use crate::advance::Advance;
@@ -10,6 +12,8 @@ use crate::{Answer, Content, Epoch, Event, QueryId, Rejection, Stint, Timeline};
 
 /// Stands for the key of a mark whose timeline is not known.
 const ANY_SERIAL: u32 = u32::MAX;
+/// How many earlier stints a query remembers. A rollback of more restarts than that is told with no epoch.
+const STINTS_KEPT: usize = 64;
 
 /// What a result shows of the history that it came from. A query that [resumes](crate::Start::Resume) with it is told
 /// if that history has been given up.
@@ -117,7 +121,7 @@ impl From<HistoryMark> for Vec<u64> {
     }
 }
 
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct History {
     /// That of the last result. `None` while any history will do.
     mark: Option<HistoryMark>,
@@ -125,6 +129,10 @@ pub(super) struct History {
     rewrite: Option<Rewrite>,
     /// Whether the mark's stint is of an earlier timeline than its key.
     is_crossing: bool,
+    /// Whether it has crossed without the key that tells the branch, so that the stints must.
+    lacks_branch: bool,
+    /// The stints that it has left or been shown, newest first. Only their hashes say which of them the mark's follows.
+    earlier: Option<Arc<Vec<Stint>>>,
 }
 
 impl History {
@@ -160,19 +168,34 @@ impl History {
     pub fn follow(&mut self, serial: u32, stint: Option<Stint>) {
         let mark = self.mark.get_or_insert_default();
         (mark.serial, mark.stint) = (mark.known_serial().unwrap_or(0).max(serial), stint);
-        self.is_crossing = false;
+        (self.is_crossing, self.lacks_branch) = (false, false);
     }
 
     /// Goes on in the timeline of key `serial`, whose stints are yet to be compared with `stint`.
-    pub fn cross(&mut self, serial: u32, stint: Option<Stint>) {
+    pub fn cross(&mut self, serial: u32, stint: Option<Stint>, lacks_branch: bool) {
+        let lacks_branch = lacks_branch || self.lacks_branch;
         self.follow(serial, stint);
-        self.is_crossing = true;
+        (self.is_crossing, self.lacks_branch) = (true, lacks_branch);
+    }
+
+    /// Call after an update, with the stint that it had `before` and the stamps that the update showed `between` the two.
+    pub fn remember(&mut self, before: Option<Stint>, between: &[[u8; 32]]) {
+        if let Some(before) = before.filter(|before| self.stint() != Some(*before)) {
+            let shown = between.iter().flat_map(|stamp| Stint::from_stamp(stamp));
+            let known = shown.chain([before]).chain(self.earlier());
+            let lineage = self.stint().unwrap_or_default().lineage(known).skip(1).take(STINTS_KEPT);
+            self.earlier = Some(Arc::new(lineage.collect()));
+        }
+    }
+
+    fn earlier(&self) -> impl Iterator<Item = Stint> + Clone {
+        self.earlier.iter().flat_map(|earlier| earlier.iter().copied())
     }
 
     /// Has the next result follow `rewrite`, in `stint` or else in any.
     pub fn give_up(&mut self, rewrite: Rewrite, stint: Option<Stint>) {
         self.mark.iter_mut().for_each(|mark| mark.stint = stint);
-        self.is_crossing = false;
+        (self.is_crossing, self.lacks_branch) = (false, self.lacks_branch && stint.is_none());
         self.rewrite = Some(self.rewrite.map_or(rewrite, |earlier| earlier.min(rewrite)));
     }
 
@@ -188,18 +211,41 @@ impl History {
     /// Where a `stint` that key `serial` has signed parts from this history. `None` if it is an earlier one, which may
     /// have been lost. But a newer key always wins, since the older may have been stolen.
     pub fn branch(&self, serial: u32, stint: Stint, between: &[[u8; 32]], as_of: u64) -> Option<Branch> {
-        match self.mark {
-            Some(mark @ HistoryMark { stint: Some(ours), .. }) if ours != stint => {
-                if stint.resumed() > ours.resumed() {
-                    Some(stint.branch(&ours, mark.reach(as_of), between))
-                } else if self.is_crossing {
-                    let branch = ours.branch(&stint, Epoch(0), &[]);
-                    Some(if branch == Branch::Unshown { Branch::Unknown } else { branch })
-                } else {
-                    (serial > mark.serial).then_some(Branch::Unknown)
-                }
+        let Some(mark @ HistoryMark { stint: Some(ours), .. }) = self.mark else {
+            return Some(Branch::At(Epoch::MAX));
+        };
+        if stint.resumed() > ours.resumed() {
+            Some(self.branch_to_later(ours, mark.reach(as_of), stint, between))
+        } else if self.lacks_branch {
+            Some(Branch::Unknown)
+        } else if ours == stint {
+            Some(Branch::At(Epoch::MAX))
+        } else if self.is_crossing {
+            let branch = ours.branch(&stint, Epoch(0), &[]);
+            Some(if branch == Branch::Unshown { Branch::Unknown } else { branch })
+        } else {
+            (serial > mark.serial).then_some(Branch::Unknown)
+        }
+    }
+
+    /// The same for a `later` stint than `ours`, in which results reach to `edge`.
+    fn branch_to_later(&self, ours: Stint, edge: Epoch, later: Stint, between: &[[u8; 32]]) -> Branch {
+        match later.branch(&ours, edge, between) {
+            // A recovery from before the feed's first stint has begun none.
+            branch @ Branch::At(_) if self.lacks_branch && ours == Stint::default() => {
+                let mut lineage = later.lineage(between.iter().flat_map(|stamp| Stint::from_stamp(stamp)));
+                if lineage.any(|stint| stint.first() < edge) { branch } else { Branch::Unknown }
             }
-            _ => Some(Branch::At(Epoch::MAX)),
+            // All stints are lost that follow the newest to which `later` can be linked.
+            Branch::Unknown => {
+                let lineage = Vec::from_iter(ours.lineage(self.earlier()));
+                let linked = |pair: &[Stint]| match later.branch(&pair[1], Epoch(0), between) {
+                    Branch::At(branch) => Some(Branch::At(branch.min(pair[0].first()))),
+                    Branch::Unknown | Branch::Unshown => None,
+                };
+                lineage.windows(2).find_map(linked).unwrap_or(Branch::Unknown)
+            }
+            branch => branch,
         }
     }
 

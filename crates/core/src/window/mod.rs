@@ -141,18 +141,25 @@ impl Subscription {
     }
 
     /// Moves on to the timeline of `grant`, if that is a later one. It keeps its window only if all of that is from
-    /// before the branch, which only the first key of the very next timeline tells.
+    /// before the branch. The first key of the very next timeline tells that at once, and after any other key of that
+    /// timeline the stints will. A timeline further on may follow one that was left out, in order to tell every query.
     pub(crate) fn cross(&mut self, grant: &Delegation) -> Option<Rewrite> {
         let ours = self.timeline().filter(|ours| *ours < Timeline::of(grant.serial))?;
         let from = (ours.next_serial() == Some(grant.serial)).then_some(grant.first);
+        let (stint, is_next) = (self.history.stint(), Timeline::of(grant.serial).0 == ours.0 + 1);
+        let can_wait =
+            stint.is_some() || self.plan.symbols.as_ref().is_some_and(|symbols| symbols.is_empty());
+        if from.is_none() && is_next && can_wait && self.history.has_passed(Epoch(0), 0) {
+            self.history.cross(grant.serial, stint, true);
+            return None;
+        }
         // The key tells where the exchange's own history branched. The query's may have left that earlier, by a rollback.
-        let stint = self.history.stint();
         let within_stop = |stint: &Stint| {
             from.is_some_and(|from| from < stint.resumed() && self.history.has_passed(from, self.plan.as_of))
         };
         let rewrite =
             self.part(stint.filter(within_stop).map_or(from, |stint| from.min(Some(stint.first()))), None);
-        self.history.cross(grant.serial, from.and(stint));
+        self.history.cross(grant.serial, from.and(stint), false);
         rewrite
     }
 
@@ -160,7 +167,8 @@ impl Subscription {
     pub(crate) fn replay_crossing(&mut self, grant: &Delegation) {
         let is_later = self.timeline().is_some_and(|ours| ours < Timeline::of(grant.serial));
         self.cross(grant);
-        if is_later && self.history.stint().is_some_and(|stint| stint.resumed() > grant.first) {
+        let has_branch = is_later && grant.starts_timeline();
+        if has_branch && self.history.stint().is_some_and(|stint| stint.resumed() > grant.first) {
             self.history.follow(grant.serial, None);
         }
     }
@@ -327,7 +335,7 @@ impl Subscription {
         tables: Option<&TableCache>,
     ) -> Result<Vec<Answer>, Rejection> {
         let ((between, proof), history, reach) =
-            (Stint::split_stamps(update.proof), self.history, self.reach());
+            (Stint::split_stamps(update.proof), self.history.clone(), self.reach());
         let (serial, as_of, mut parted) = (root.serial(), self.plan.as_of, None);
         let checked = if self.takes_padding { &[] } else { between };
         let padded = Rejection::Shape("it has stamps that nothing signed leads to");
@@ -366,6 +374,7 @@ impl Subscription {
             None if matches!(answers, Err(Rejection::Disturbed)) => self.begin_anew(self.due()),
             None => {}
         }
+        self.history.remember(history.stint(), between);
         answers
     }
 

@@ -53,9 +53,14 @@ impl Fork {
 
     /// One trade of `A` in each epoch, of which those from 40 to 49 are lost. Trading starts again at 70.
     fn simple(keys: &[(u32, u64)]) -> Self {
+        Self::restarted(keys, Default::default())
+    }
+
+    /// The same with further `stints`, as in [`Self::new`].
+    fn restarted(keys: &[(u32, u64)], stints: [Vec<Range<u64>>; 3]) -> Self {
         let trades =
             Vec::from_iter((0..400).map(|epoch| crate::rig::trade(&random::feed(), Epoch(epoch), 1)));
-        Self::new(&trades, [40, 50, 70, 400], keys, &Default::default())
+        Self::new(&trades, [40, 50, 70, 400], keys, &stints)
     }
 }
 
@@ -169,7 +174,8 @@ impl<'a> Follower<'a> {
         let result = |entry| if let Entry::Result(_, answer) = entry { Some(answer) } else { None };
         let proven = Vec::from_iter(entries.into_iter().filter_map(result));
         assert!(outcome.is_ok() || self.answers.is_empty(), "{outcome:?}: {query}");
-        assert!(proven == self.answers, "{query}");
+        let differing = proven.iter().zip(&self.answers).find(|(proven, had)| proven != had);
+        assert!(proven == self.answers, "{query}: {differing:?}");
         let told =
             proven.iter().enumerate().filter_map(|(at, answer)| Some((at, answer.follows_rewrite()?.from)));
         assert!(told.eq(self.told.iter().copied().filter(|(at, _)| *at < proven.len())), "{query}");
@@ -190,8 +196,15 @@ fn for_forks(count: u64, recovers: bool, mut test: impl FnMut(&mut StdRng, &Fork
             // A second lost stint would leave the branch unknown.
             stints[1].truncate(1);
         }
-        let fork =
-            Fork::new(&trades, edges, &[(Timeline::SERIALS, branch)][..usize::from(recovers)], &stints);
+        // After a further key, only a relay with an early head shows the recovery's. That needs a feed with stints.
+        let rotates = recovers && seed.0 % 2 == 1;
+        if rotates {
+            stints[0].retain(|stop| stop.start > 0);
+            stints[0].insert(0, 0..1);
+        }
+        let keys = [(Timeline::SERIALS, branch), (Timeline::SERIALS + 1, branch + 1)];
+        let keys = &keys[..usize::from(recovers) + usize::from(rotates)];
+        let fork = Fork::new(&trades, edges, keys, &stints);
         for draw in 0..55 {
             let query =
                 if draw < 40 { random::query } else { random::query_of_sessions }(rng, &trades, epochs);
@@ -227,7 +240,10 @@ fn a_recovery_tells_just_those_who_passed_its_branch_and_blames_no_relay() {
         let has_passed = follower.answers.last().is_some_and(|answer| answer.epoch().0 >= fork.branch);
         follower.follow(&fork.kept, last, || *[0, 0, 1, 9, 200].choose(rng).unwrap());
         let told = Vec::from_iter(has_passed.then_some((old, Some(Epoch(fork.branch)))));
-        assert_eq!((&follower.told, follower.rejections), (&told, 0), "{}", follower.query);
+        // Conditions that contradict each other give the same results in every history, and show no stint.
+        let is_void = follower.plan().symbols.is_some_and(|symbols| symbols.is_empty());
+        assert!(follower.told == told || is_void && follower.told.is_empty(), "{}", follower.query);
+        assert_eq!(follower.rejections, 0, "{}", follower.query);
         follower.assert_exact(fork, old);
         *cases.entry(has_passed).or_default() += 1;
     });
@@ -548,7 +564,7 @@ fn one_who_followed_a_rollback_is_told_from_its_branch_when_the_other_history_is
         branch: 40,
     };
     for query in SHAPES {
-        for (last, from) in [(39, None), (44, Some(Some(40))), (79, Some(Some(40))), (99, Some(None))] {
+        for (last, from) in [(39, None), (44, Some(Some(40))), (79, Some(Some(40))), (99, Some(Some(40)))] {
             let mut follower = until(&fork, query, last);
             let old = follower.answers.len();
             follower.follow(&fork.kept, 150, || 100);
@@ -636,18 +652,19 @@ fn a_delegation_whose_key_has_signed_nothing_rewrites_nothing() {
 }
 
 #[test]
-fn after_further_keys_only_the_delegation_of_every_branch_spares_a_subscriber() {
+fn after_further_keys_a_subscriber_is_spared_unless_a_timeline_may_have_been_left_out() {
     // The relay shows the delegations of some epochs.
     for (keys, shown, last, told) in [
         ([(1024, 40), (1025, 60)], &[40][..], 39, None),
-        ([(1024, 40), (1025, 60)], &[], 39, Some(None)),
+        ([(1024, 40), (1025, 60)], &[], 39, None),
+        ([(1024, 40), (1025, 60)], &[], 40, Some(Some(Epoch(40)))),
         ([(1024, 40), (2048, 60)], &[40], 39, None),
         ([(1024, 40), (2048, 60)], &[], 39, Some(None)),
         ([(1024, 40), (2048, 45)], &[45, 40], 49, Some(Some(Epoch(40)))),
-        ([(1024, 40), (2049, 60)], &[40], 49, Some(None)),
+        ([(1024, 40), (2049, 60)], &[40], 49, Some(Some(Epoch(40)))),
         ([(1024, 40), (3072, 60)], &[40], 39, Some(None)),
     ] {
-        let (fork, mut branches) = (Fork::simple(&keys), Vec::new());
+        let (fork, mut branches) = (Fork::restarted(&keys, [vec![0..3, 9..12], vec![], vec![]]), Vec::new());
         let mut follower = until(&fork, SHAPES[0], last);
         let old = follower.answers.len();
         follower.user.verifier.retire_keys(keys[1].0);
@@ -659,6 +676,79 @@ fn after_further_keys_only_the_delegation_of_every_branch_spares_a_subscriber() 
         assert_eq!(follower.told, Vec::from_iter(told.map(|from| (old, from))), "{keys:?}, {shown:?}");
         follower.assert_exact(&fork, old);
     }
+}
+
+#[test]
+fn without_a_recoverys_key_the_stints_tell_just_those_who_passed_its_branch() {
+    let fork = Fork::restarted(&[(1024, 40), (1025, 60)], [vec![0..3, 10..12], vec![], vec![80..82, 90..92]]);
+    for query in SHAPES {
+        for (last, resumes) in [39, 44, 49].into_iter().flat_map(|last| [(last, false), (last, true)]) {
+            let mut follower = until(&fork, query, last);
+            let old = follower.answers.len();
+            if resumes {
+                follower.restart();
+            }
+            follower.follow(&fork.kept, 100, || 100);
+            let told = Vec::from_iter((last >= 40).then_some((old, Some(Epoch(40)))));
+            assert_eq!((&follower.told, follower.rejections), (&told, 0), "{last}: {query}");
+            follower.assert_exact(&fork, old);
+        }
+    }
+}
+
+/// Releases before 0.4.0 began no stint at a recovery.
+#[test]
+fn without_a_recoverys_key_all_are_told_unless_the_feed_had_stints_by_then() {
+    let (keys, history) = ([(1, 0), (1024, 30), (1025, 60)], Some(History::Timeline(Timeline(0))));
+    for (stops, told) in [(vec![], true), (vec![80..82, 90..92], true), (vec![0..3, 40..50], false)] {
+        let mut follower = Follower::new(COUNT, 0);
+        follower
+            .cursor
+            .seek(0, follower.cursor.place_after_kept(0, Epoch(if told { 35 } else { 25 }), history));
+        follower.restart();
+        follower.follow(&World::signed_by(random::feed(), &[], 130, 0, &keys, &stops), 100, || 100);
+        assert_eq!(follower.told, Vec::from_iter(told.then_some((0, None))), "{stops:?}");
+    }
+}
+
+/// What is told to one who has had results up to `last`, the last of them under a head that follows three lost restarts.
+fn told_after_lost_restarts(last: u64, resumes: bool) -> Vec<Option<u64>> {
+    let fork = Fork::restarted(&[], [vec![0..3, 9..12], vec![40..42, 43..45, 46..48], vec![]]);
+    let mut follower = until(&fork, SHAPES[0], 29);
+    while follower.due() <= last {
+        let piece = follower.user.piece(&fork.lost.views[49], QUERY, Epoch(last + 1));
+        follower.receive(&piece).unwrap();
+    }
+    let old = follower.answers.len();
+    if resumes {
+        follower.restart();
+    }
+    follower.follow(&fork.kept, 100, || 100);
+    follower.assert_exact(&fork, old);
+    follower.told.iter().map(|(_, from)| from.map(|from| from.0)).collect()
+}
+
+#[test]
+fn a_rollback_of_several_restarts_is_told_with_its_epoch_and_only_to_those_who_passed_that() {
+    assert_eq!(
+        [35, 41, 49].map(|last| told_after_lost_restarts(last, false)),
+        [vec![], vec![Some(40)], vec![Some(40)]]
+    );
+}
+
+#[test]
+#[should_panic = "it lost nothing"]
+fn known_issue_so_it_is_to_a_cursor_which_holds_only_its_last_stint() {
+    assert_eq!(told_after_lost_restarts(35, true), [], "it lost nothing");
+}
+
+#[test]
+#[should_panic = "it lost nothing"]
+fn known_issue_one_who_missed_two_recoveries_is_spared_without_the_key_of_the_first() {
+    let fork = Fork::restarted(&[(1024, 40), (2048, 80)], [vec![0..3, 9..12], vec![], vec![80..85, 90..92]]);
+    let mut follower = until(&fork, SHAPES[0], 39);
+    follower.follow(&fork.kept, 100, || 100);
+    assert_eq!(follower.told, [], "it lost nothing");
 }
 
 #[test]

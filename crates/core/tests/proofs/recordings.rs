@@ -29,7 +29,8 @@ pub fn replay(
     lowest_serial: u32,
     bytes: &[u8],
 ) -> (Vec<Entry>, Result<Vec<Extent>, RecordingError>) {
-    let (mut replay, mut entries) = (Replay::new(feed, lowest_serial), Vec::new());
+    let (mut replay, mut entries) =
+        (Replay::new(feed, lowest_serial).accepting_other_zone_rules(true), Vec::new());
     let outcome = bytes.chunks(100).try_for_each(|piece| replay.read(piece, &mut entries));
     assert!(
         outcome.is_err() || Ok(replay.checked_bytes() as usize) == whole_frames(bytes) || bytes.len() < 36

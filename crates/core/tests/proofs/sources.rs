@@ -285,3 +285,22 @@ fn an_update_that_was_held_back_does_not_pass_its_lapse_off_as_the_present_one()
     assert!(events.iter().any(|it| matches!(it, Event::Result { answer, .. } if answer.may_be_incomplete())));
     assert!(!events.iter().any(|it| matches!(it, Event::SourcesBehind { .. })));
 }
+
+#[test]
+fn a_long_step_is_told_by_its_own_timer_when_signatures_stop() {
+    for (query, told) in [("SELECT count FROM trades WINDOW 1s EVERY 1m", "sourcesbehind"), (COUNT, "stale")]
+    {
+        let (mut exchange, mut user, _) = watching(query);
+        user.now = user.verifier.poll_timeout().unwrap();
+        assert!(user.now <= end(40), "{query}");
+        assert_eq!(user.told(), told);
+
+        // A head that is too old changes nothing.
+        exchange.run(25);
+        user.now = end(45);
+        user.receive(&standing_of(&exchange, 21)).unwrap();
+        assert_eq!(user.told(), "");
+        user.receive(&standing_of(&exchange, 45)).unwrap();
+        assert_eq!(user.told(), if told == "stale" { "" } else { "sourcescaughtup" });
+    }
+}

@@ -8,7 +8,7 @@ use tickproof_core::codec::{Encoded, Put, Reader};
 use tickproof_core::evidence::{put_frame, split_frame};
 use tickproof_core::recording::{self, ZoneRules};
 use tickproof_core::{Answer, Column, Content, Epoch, Event, Feed, Query, Timetable, Value};
-use tickproof_session::recording::{Entry, RecordingError};
+use tickproof_session::recording::{Entry, RecordingError, Replay};
 
 use crate::random;
 use crate::recordings::replay;
@@ -150,11 +150,15 @@ fn no_rules_that_a_recorder_makes_up_give_a_false_result() {
     assert!(results > 5000, "{results}");
 }
 
-/// The same bytes are an honest recording of a release with other rules, which must go on verifying.
 #[test]
-#[should_panic = "it passes"]
-fn known_issue_a_recorder_cannot_pick_other_instants() {
+fn unless_other_rules_are_accepted_a_recorder_cannot_pick_other_instants() {
     let exchange = exchange();
-    let (recording, _) = recorded_as(&exchange, ["America/Denver", CHANGING, "2h"], 610..MINUTES, |_| {});
-    assert!(replay(exchange.feed, 0, &recording).1.is_err(), "it passes");
+    for (real, is_honest) in [("America/Denver", false), (CHANGING, true)] {
+        let (recording, answers) = recorded_as(&exchange, [real, CHANGING, "2h"], 610..MINUTES, |_| {});
+        let mut entries = Vec::new();
+        let outcome = Replay::new(exchange.feed, 0).read(&recording, &mut entries);
+        let refusal = RecordingError::Strays { query: text(CHANGING, "2h"), epoch: answers[0].epoch() };
+        assert_eq!(outcome.err(), (!is_honest).then_some(refusal));
+        assert_eq!(true_results(&exchange.feed, entries).is_empty(), !is_honest);
+    }
 }

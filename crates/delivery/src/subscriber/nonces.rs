@@ -39,8 +39,14 @@ impl Nonces {
         self.is_urgent = is_urgent;
     }
 
-    /// Call while a query waits for an answer in order to start. The pauses after slow answers are only for a better bound.
-    pub fn for_start(&mut self, now: Nanos) {
+    /// Whether none is due or unanswered.
+    pub fn is_idle(&self, now: Nanos) -> bool {
+        self.asked_at.is_none() && now < self.ask_at
+    }
+
+    /// Call when a query needs an answer, to start or to learn how the sources stand. The pauses after slow answers are only
+    /// for a better bound.
+    pub fn ask_now(&mut self, now: Nanos) {
         if self.asked_at.is_none() {
             self.ask_at = self.ask_at.min(now);
         }

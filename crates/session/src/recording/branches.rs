@@ -109,9 +109,18 @@ impl Branches {
     /// Takes a delegation that has verified.
     pub fn note_grant(&mut self, grant: &Delegation) {
         if grant.starts_timeline() {
-            let branch = self.timelines.entry(Timeline::of(grant.serial)).or_insert(grant.first);
-            *branch = grant.first.min(*branch);
+            self.note_branch(Timeline::of(grant.serial), grant.first);
         }
+    }
+
+    pub fn has_branch(&self, timeline: Timeline) -> bool {
+        self.timelines.contains_key(&timeline)
+    }
+
+    /// Takes it that `timeline` shares every epoch before `first` with the one before.
+    pub fn note_branch(&mut self, timeline: Timeline, first: Epoch) {
+        let branch = self.timelines.entry(timeline).or_insert(first);
+        *branch = first.min(*branch);
     }
 
     /// The first epoch that the histories of an `earlier` and a `later` result are not shown to share, if anything links them.
@@ -122,7 +131,15 @@ impl Branches {
         common.or(ours.last().filter(|oldest| theirs.last().is_some_and(|it| it.is_sibling_of(oldest))))?;
         let since = common.map(Stint::resumed);
         let stops = ours.iter().chain(&theirs).filter(|stint| Some(stint.resumed()) > since);
-        Some(stops.map(Stint::first).fold(self.unrecovered(earlier, later), Epoch::min))
+        let stop = stops.map(Stint::first).min();
+        // A recovery begins a stint, which tells the branch to a subscriber that is shown only a later key.
+        let is_told =
+            stop.is_some() && ours[0] != Stint::default() && later.timeline().0 == earlier.timeline().0 + 1;
+        let recovered = match is_told && !self.has_branch(later.timeline()) {
+            true => Epoch::MAX,
+            false => self.unrecovered(earlier, later),
+        };
+        Some(recovered.min(stop.unwrap_or(Epoch::MAX)))
     }
 
     /// Whether the history of a `later` result is shown to lack an `earlier` one that depends on the epochs before `end`.

@@ -50,6 +50,17 @@ pub enum RecordingError {
     /// It proves a fixed interval through which the feed's publishers did not keep up.
     #[error(transparent)]
     Incomplete(#[from] Incomplete),
+    /// A result of a zoned query has another end, start or last step than this release's zone rules give.
+    #[error(
+        "the result for epoch {epoch} is not at the time that this release's zone rules give, so it was recorded \
+         under other rules or its recorder picked that time: {query}"
+    )]
+    Strays {
+        /// The query's text.
+        query: String,
+        /// The result's epoch.
+        epoch: Epoch,
+    },
     /// One of its queries is not valid.
     #[error(transparent)]
     Query(#[from] QueryError),

@@ -21,7 +21,8 @@ const OLD_QUERY: u8 = 128;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Entry {
     /// The query with this number. Whoever checks a recording must see that it is the one they mean. It comes
-    /// again, without its `ALIGNED TO` or with `WINDOW` for its `SINCE`, before results that stray from this release's timetable.
+    /// again, without its `ALIGNED TO` or with `WINDOW` for its `SINCE`, before results that
+    /// [stray](Replay::accepting_other_zone_rules) from this release's timetable.
     Query(u32, Query),
     /// A verified result of the query with this number. It may [follow a rewrite](Answer::follows_rewrite). The parts
     /// of an interval come once and in order, when the last of them has been proven.
@@ -46,6 +47,7 @@ pub struct Replay {
     checked_bytes: u64,
     /// The numbers that name a query over a fixed interval, unless it accepts incomplete results.
     receipts: Option<BTreeSet<u32>>,
+    accepts_strays: bool,
 }
 
 impl Replay {
@@ -63,12 +65,18 @@ impl Replay {
             unread: Vec::new(),
             checked_bytes: 0,
             receipts: Some(BTreeSet::new()),
+            accepts_strays: false,
         }
     }
 
     /// The same, but if it `accepts` them it gives the results that would be [`RecordingError::Incomplete`].
     pub fn accepting_incomplete(self, accepts: bool) -> Self {
         Self { receipts: self.receipts.filter(|_| !accepts), ..self }
+    }
+
+    /// The same, but if it `accepts` them it gives the results that would be [`RecordingError::Strays`].
+    pub fn accepting_other_zone_rules(self, accepts: bool) -> Self {
+        Self { accepts_strays: accepts, ..self }
     }
 
     /// Checks the next bytes, cut anywhere, and appends their entries. Those before an error are sound.
@@ -213,6 +221,9 @@ impl Replay {
         let answer = query.deliver(feed, timetable, epoch, &mut self.branches)?;
         self.branches.note_stint(answer.mark().stint().unwrap_or_default());
         let renamed = query.rename(feed, timetable, &answer)?;
+        if query.strays && !self.accepts_strays {
+            return Err(RecordingError::Strays { query: query.text().into(), epoch });
+        }
         let answer = self.extents.add(query.place, answer, query.strays, &self.feed, &mut self.branches)?;
         let is_new = query.last_change.as_mut().is_none_or(|last| last.is_new(&answer)) || query.strays;
         entries.extend(renamed.map(|query| Entry::Query(id, query)));

@@ -45,6 +45,8 @@ pub(super) struct Replayed {
     last: Option<Epoch>,
     /// The epoch and the mark of its last result.
     delivered: Option<(Epoch, HistoryMark)>,
+    /// The timeline that it has entered without the recovery's key, until its next update.
+    entered: Option<Timeline>,
     /// Whether its last result was another than the timetable has next.
     pub strays: bool,
     /// For `ON CHANGE`.
@@ -68,9 +70,15 @@ impl Replayed {
             written,
             last: None,
             delivered: None,
+            entered: None,
             strays: false,
             last_change: query.on_change.then(LastChange::default),
         })
+    }
+
+    /// The query as it was recorded.
+    pub fn text(&self) -> &str {
+        &self.written.text
     }
 
     /// Call with each result. Returns the query that it answers, if the last result answered another.
@@ -161,9 +169,22 @@ impl Replayed {
     ) -> Result<(), RecordingError> {
         let reader = &mut Reader::new(frame);
         match (reader.byte()?, reader.varint32()?) {
-            (ANEW, _) => self.series.begin_anew(Option::<Rewrite>::from_bytes(reader.rest())?),
-            (CROSSED, _) => self.series.replay_crossing(&Delegation::from_bytes(reader.rest())?),
+            (ANEW, _) => {
+                let rewrite = Option::<Rewrite>::from_bytes(reader.rest())?;
+                // The update whose stints told the subscriber of that branch was not taken, and so is not here.
+                if let Some((timeline, from)) = self.entered.zip(rewrite.and_then(|rewrite| rewrite.from)) {
+                    branches.note_branch(timeline, from);
+                }
+                self.series.begin_anew(rewrite)
+            }
+            (CROSSED, _) => {
+                let grant = Delegation::from_bytes(reader.rest())?;
+                let timeline = Timeline::of(grant.serial);
+                self.entered = (!branches.has_branch(timeline)).then_some(timeline);
+                self.series.replay_crossing(&grant)
+            }
             _ => {
+                self.entered = None;
                 let (Evidence::Update(update), Some(anchor)) = (Evidence::decode(frame)?, anchor) else {
                     return Err(Malformed("an update before any head").into());
                 };

@@ -23,6 +23,15 @@ fn told(user: &User) -> Vec<(Duration, bool)> {
     user.events.iter().filter_map(of_sources).collect()
 }
 
+/// For each time that it was told that they are behind, whether that was proven.
+fn proofs(user: &User) -> Vec<bool> {
+    let proven = |(_, event): &(Duration, Event)| match event {
+        Event::SourcesBehind { proven, .. } => Some(*proven),
+        _ => None,
+    };
+    user.events.iter().filter_map(proven).collect()
+}
+
 /// The feed begins to sign progress while they are subscribed.
 fn watched(queries: &[&str]) -> World {
     let mut world = started(DATAGRAMS, 2);
@@ -76,9 +85,54 @@ fn a_lapse_that_a_relay_first_sees_while_it_catches_up_is_told_again_once_that_i
     world.exchange.lag_ms = Some(1001);
     world.run(6300);
     for delay_ms in [4500, 3000, 0] {
-        assert_eq!(told(&world.users[0]), []);
+        assert_eq!(proofs(&world.users[0]), [false]);
         world.conduct(0).lag = ms(delay_ms);
         world.run(600);
     }
-    assert!(matches!(told(&world.users[0])[..], [(_, true)]));
+    assert_eq!(proofs(&world.users[0]), [false, true]);
+}
+
+#[test]
+fn a_relay_that_withholds_a_lapse_from_a_long_step_hides_nothing_and_is_left() {
+    let mut world = watched(&[EVERY_MINUTE]);
+    world.run(25_000);
+    let began = world.now();
+    (world.conduct(0).cut_off_at, world.exchange.lag_ms) = (Some(began), Some(1001));
+    world.run(8000);
+    let user = &world.users[0];
+    assert!(told(user).first().is_some_and(|(at, _)| *at <= began + ms(2000)), "{:?}", told(user));
+    assert_eq!((proofs(user), user.switches()), (vec![false, true], vec![(0, 1)]));
+}
+
+#[test]
+fn honest_relays_keep_a_long_step_supplied_with_a_head_each_second_and_send_no_other_query_one() {
+    let received = |query, lag_ms| {
+        let mut world = started(DATAGRAMS, 2);
+        world.exchange.lag_ms = lag_ms;
+        world.join(&[query]);
+        world.run(5000);
+        let before = world.users[0].subscriber.stats(world.now()).counts;
+        world.run(50_000);
+        let after = world.users[0].subscriber.stats(world.now()).counts;
+        assert_eq!((told(&world.users[0]), movers(&world)), (vec![], 0), "{query}");
+        [after.bytes - before.bytes, after.unprompted - before.unprompted]
+    };
+    for (query, most_bytes_a_second) in [(EVERY_MINUTE, 200), (EVERY_SECOND, 10), (ALERT, 20)] {
+        let [[bytes, packets], [plain_bytes, plain_packets]] =
+            [Some(20), None].map(|lag| received(query, lag));
+        assert!(bytes <= plain_bytes + 50 * most_bytes_a_second && packets == plain_packets, "{query}");
+    }
+}
+
+#[test]
+fn a_head_that_is_lost_is_made_up_for_in_time() {
+    let mut world = watched(&[EVERY_MINUTE]);
+    // The gaps come at every time of the second, so some take a head.
+    for _ in 0..20 {
+        for (loss, milliseconds) in [(1.0, 100), (0.0, 3000)] {
+            world.net.lines[0].impairment.loss = loss;
+            world.run(milliseconds);
+        }
+    }
+    assert_eq!((told(&world.users[0]), movers(&world)), (vec![], 0));
 }

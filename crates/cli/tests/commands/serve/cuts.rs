@@ -9,10 +9,14 @@ const COUNT: &str = "SELECT count FROM trades WINDOW 1h";
 
 /// A query with a part for each epoch of the next ten minutes.
 fn running(server: &Server, columns: &str) -> String {
+    lasting(server, columns, 600)
+}
+
+fn lasting(server: &Server, columns: &str, seconds: i128) -> String {
     let newest: serde_json::Value = serde_json::from_str(&server.get_ok(&target("/query", COUNT))).unwrap();
     let now_ns: i128 = newest["end_ns"].as_str().unwrap().parse().unwrap();
     let [start, end] =
-        [now_ns, now_ns + 600_000_000_000].map(|ns| jiff::Timestamp::from_nanosecond(ns).unwrap());
+        [now_ns, now_ns + seconds * 1_000_000_000].map(|ns| jiff::Timestamp::from_nanosecond(ns).unwrap());
     format!("SELECT {columns} FROM trades DURING '{start}' TO '{end}' EVERY 100ms")
 }
 
@@ -26,6 +30,19 @@ fn a_resumed_stream_opens_with_its_readers_id() {
         server.resume(&query, &first.last_id).block(),
         format!("retry: 1000\nid: {}\n\n", first.last_id)
     );
+}
+
+#[test]
+fn only_a_whole_stream_ends_with_the_mark() {
+    let network = Network::start(1);
+    let mut server = Server::start(&network, &[]);
+    assert!(server.watch(&lasting(&server, "count", 1)).rest().unwrap().ends_with("\n\n: end\n\n"));
+    let mut reader = server
+        .send(&format!("GET {} HTTP/1.1\r\nHost: localhost", target("/watch", &running(&server, "count"))));
+    reader.result();
+    server.run.signal(rustix::process::Signal::TERM);
+    server.run.exit_code();
+    assert!(!reader.rest().unwrap().contains(": end"));
 }
 
 #[test]
@@ -56,6 +73,7 @@ fn nginx_as_the_manual_sets_it_up_shows_a_cut_and_has_a_browser_try_again() {
         "GET {} HTTP/1.1\r\nHost: localhost\r\nConnection: close",
         target("/watch", &running(&server, "count"))
     );
+    assert_eq!(server.watch(COUNT).status, 505, "nginx would hide a cut from HTTP/1.0");
     let mut reader = server.send(&request);
     reader.result();
     server.run.signal(rustix::process::Signal::KILL);

@@ -207,7 +207,7 @@ fn the_ids_of_a_new_feed_are_its_epochs() {
         assert_eq!(reader.result()["epoch"], epoch);
         assert_eq!([&*reader.id_before, &reader.last_id], [epoch - 1, epoch].map(|it| it.to_string()));
     }
-    assert!(server.resume(COUNT, "99999999").expect(200, "").ends_with("not from this feed\"}\n\n"));
+    assert!(server.resume(COUNT, "99999999").expect(200, "").ends_with("not from this feed\"}\n\n: end\n\n"));
 }
 
 #[test]

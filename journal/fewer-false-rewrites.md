@@ -1,0 +1,48 @@
+# Stints find the branch where keys do not, and `verify` asks the feed
+
+This supersedes "An unknown branch" in [timelines](timelines.md), the last limit in [stints](stints.md), the choice for recordings in [zones-and-places](zones-and-places.md), and the sections on receipts and recorders in [what-a-subscriber-cannot-know](what-a-subscriber-cannot-know.md).
+
+## A recovery's key is missing
+
+A subscriber that met only a later key of the next timeline was told `rewritten` with no epoch. But every recovery begins a stint, and a relay that withholds stamps only makes no progress. So the query now crosses, keeps its window, and lets the stints decide as after a rollback.
+
+**The wrong guess was that stints could replace the keys altogether.** Three cases need the key, and still tell everybody without it.
+
+- The exchange leaves a timeline out on purpose when two histories were signed in one, perhaps within one stint. A jump of two timelines may be that, so a subscriber that has missed two recoveries still needs the key of the first. Relays would have to store those keys beyond their trades, which is not built.
+- A recovery from before a feed's first stint began none.
+- A mark of 0.3.0 has no stint.
+
+A rewrite that stints find comes with the query's next update, where one that a key finds comes with the next proof of time.
+
+The first version passed live and failed in recordings. The update whose stamps show a loss is not taken, so it is not recorded, and `verify` added a second `rewritten` with no epoch. It now takes the recorded rewrite for that timeline's branch.
+
+## Two lost restarts
+
+A stamp has only a hash of the stint before it. If both were lost, nothing linked the query's stint to the new history.
+
+| Option | Outcome |
+|---|---|
+| Take the first epoch of the new history's stint | Wrong. The lost history may itself have begun with a rollback to an earlier epoch, as when a recovery takes the other history back |
+| Search for the missing stint by its hash | Not built. Both of its epochs are unknown and unbounded |
+| **Remember the last 64 stints that the query has left or been shown** | Chosen. Their hashes link them, so the list needs no trust and no reset |
+| Store that list in cursors, and have newcomers ask for it | Not built. A mark has a fixed width, and is also an event's id. So a subscriber that started after the second restart is still told with no epoch |
+
+A recording of an `ALIGNED TO` query drops that list where the clocks change. If it was replaying across such a change between two restarts that were then rolled back, it fails to verify.
+
+## A place with only an epoch
+
+One reader's last result was epoch 45 of a history that was rolled back. Another's was epoch 45 of the history that replaced it, which lies within the stop. Both give `--after 0=45` to the same feed, so every input is equal. That case has moved from the bugs to the cases that no program can tell.
+
+## Receipts
+
+Offline, a receipt that was given up and one that holds are the same two files. With a network they are not, so the command now resumes the receipt's query after its last result, which makes the client compare its mark with the present.
+Failing when no relay answers was rejected, since receipts must outlive their feed. The command then says what it has not checked. Other recordings ask nothing, so that checking a folder of them offline does not take 3 s for each.
+
+## Zoned recordings
+
+Giving a straying result under another query was true, but a reader who did not compare the query still took the 15:45 bar for the close. Rules change seldom, and an honest reader knows when they have, so `verify` now fails unless told to accept other rules.
+
+## A cut stream behind nginx
+
+nginx closes the connection of a client of HTTP/1.0 cleanly whatever its upstream did, and `serve` cannot see that client's version. So a whole stream ends with the comment `: end`, which existing readers skip, and the manual's nginx refuses streams to such clients.
+Refusing all of HTTP/1.0 there was tried first, and also refused health checks and `/query`, which has a length.
