@@ -90,6 +90,27 @@ fn a_forest_starts_on_a_full_disk_and_lacks_what_it_cannot_store_again() {
     assert_eq!([1, 2].map(|page| forest.archive().has(trades(page))), [true, false]);
 }
 
+#[test]
+fn a_forest_that_is_killed_before_its_first_sync_replays_its_files() {
+    #[derive(Default)]
+    struct Stalling(AtomicBool);
+    impl Disk for Stalling {
+        fn sync(&self, _: &Path, file: &File) -> io::Result<()> {
+            if self.0.load(Relaxed) { Err(io::ErrorKind::TimedOut.into()) } else { file.sync_data() }
+        }
+    }
+    let (dir, disk) = (TempDir::new().unwrap(), Arc::<Stalling>::default());
+    let location = Location { dir: dir.path().into(), disk: disk.clone() };
+    let mut forest = Forest::create(location, feed(), Retention::FOR_EVER).unwrap();
+    disk.0.store(true, Relaxed);
+    grow(&mut forest, 3, 3);
+    drop(forest);
+    assert!(Forest::open(&dir, feed(), Retention::FOR_EVER).unwrap().is_none());
+    let mut forest = Forest::create(&dir, feed(), Retention::FOR_EVER).unwrap();
+    forest.replay(Default::default()).unwrap();
+    assert_eq!(forest.view().end().0, 3 * PAGE_EPOCHS);
+}
+
 /// A witness's folder with four pages, whose stored checkpoint ends with the first.
 fn with_three_pages_to_replay() -> TempDir {
     let dir = TempDir::new().unwrap();

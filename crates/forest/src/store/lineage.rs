@@ -52,7 +52,7 @@ impl Archive {
     }
 
     /// For a folder with no record: its files are of its checkpoint's history. Without one, those before `view`'s end are
-    /// taken for that view's, and nothing is known of the rest.
+    /// taken for that view's, and nothing is known of the rest. So an empty folder gets its record before its first file.
     pub(crate) fn presume_lineage(&self, view: &View) -> io::Result<()> {
         if self.shelf.lock().stints.is_none() {
             let keyring = &mut Keyring::new(*self.feed(), 0);
@@ -61,6 +61,10 @@ impl Archive {
                 self.set_aside_from(view.pages(), &RangeSet::new());
             }
             self.shelf.lock().stints = Some(stored.unwrap_or_else(|| view.state.stints.clone()));
+            if self.files().next().is_none() {
+                // The first sync tries again, and reports a disk that fails.
+                _ = self.cover_lineage(None);
+            }
         }
         Ok(())
     }
