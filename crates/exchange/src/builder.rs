@@ -8,7 +8,7 @@ use std::thread::{self, JoinHandle};
 
 use anyhow::{Context, Result};
 use tickproof_core::{Digest, Feed, Format, Nonce, Signer};
-use tickproof_forest::{Body, Draft, Tip, View};
+use tickproof_forest::{Body, Draft, PAGE_EPOCHS, Tip, View};
 
 use crate::agreement::Agreement;
 use crate::halt::Halt;
@@ -49,8 +49,13 @@ impl Builder {
         let thread = thread::Builder::new().name("builder".into()).spawn(move || {
             let work = |order: Vec<Contents>| -> Result<()> {
                 let epochs = order.into_iter().map(|contents| build(&feed, &mut tip, contents));
-                let epochs = epochs.collect::<Result<Vec<_>>>()?;
+                let mut epochs = epochs.collect::<Result<Vec<_>>>()?;
                 agreement.announce(&Vec::from_iter(epochs.iter().map(|epoch| epoch.head)));
+                // This is done while the log records the heads. A whole page at once is an outage, which nobody follows live.
+                let is_live = epochs.len() < PAGE_EPOCHS as usize;
+                for Built { draft, .. } in &mut epochs {
+                    if is_live { tip.quote(draft) } else { draft.omit_quotes() }
+                }
                 done.send(epochs).ok();
                 Ok(())
             };

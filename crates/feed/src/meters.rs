@@ -70,5 +70,8 @@ meters! {
         hedges: "Times that a late epoch was asked of a second upstream",
         moves: "Times that the relay began to follow an upstream",
         checkpoints: "Times that the relay started over from a fetched checkpoint",
+        quoted_epochs: "Epochs whose quotes the relay has derived just as the exchange signed them",
+        unquoted_epochs: "Epochs without quotes, because the relay or its upstream had only just started or was catching up",
+        misquoted_epochs: "Epochs without quotes, because the relay derived others than the exchange signed",
     }
 }

@@ -5,6 +5,8 @@ use std::sync::Arc;
 use tickproof_core::{Details, Digest, Epoch, Feed, Format, Head, Nonce, Stint};
 
 use crate::Tree;
+use crate::directory::Directory;
+use crate::quotes::Unsalted;
 use crate::state::{Finished, State};
 use crate::threads::Threads;
 use crate::{Body, ForestError, MAX_BODY_BYTES, MAX_NONCE_ROOTS};
@@ -17,6 +19,8 @@ pub struct Tip {
     pub(crate) head: Digest,
     /// That of the epochs to come, which is the newest unless set. It can change only at a page's start.
     pub format: Format,
+    /// The last that were derived, which save the next epoch's most of their work.
+    pub(crate) quotes: Option<Arc<Unsalted>>,
 }
 
 /// An epoch that lacks only its signature.
@@ -28,12 +32,20 @@ pub struct Draft {
     pub(crate) nonces: Arc<[Nonce]>,
     pub(crate) body: Body,
     pub(crate) has_cut: bool,
+    /// The directory before it, until its quotes are derived or given up.
+    pub(crate) before: Option<Arc<Directory>>,
+    pub(crate) quotes: Option<Arc<Unsalted>>,
 }
 
 impl Draft {
     /// What would be signed.
     pub fn head(&self) -> &Head {
         &self.head
+    }
+
+    /// Has it signed without quotes, which only those need who follow it live.
+    pub fn omit_quotes(&mut self) {
+        (self.before, self.quotes) = (None, None);
     }
 
     /// The same with this root of nonces, for the key numbered `serial`.
@@ -58,6 +70,14 @@ impl Tip {
             self.rebuild(body, Threads::new)?.stamped(Tree::new(nonces.iter().copied()).root(), serial);
         (self.state, self.head) = (draft.state.clone(), draft.head.digest(&self.feed));
         Ok(Draft { nonces: nonces.into(), ..draft })
+    }
+
+    /// Derives the quotes of an epoch that it has built, which signing it would otherwise wait for. The head does not depend on them.
+    pub fn quote(&mut self, draft: &mut Draft) {
+        if let Some(before) = draft.before.take() {
+            draft.quotes = Unsalted::new(&draft.state, &before, self.quotes.as_deref()).map(Arc::new);
+        }
+        self.quotes = draft.quotes.clone();
     }
 
     /// The next epoch, which is yet to be [stamped](Draft::stamped).
@@ -92,6 +112,8 @@ impl Tip {
             nonces: Arc::default(),
             body,
             has_cut: self.format == Format::Two,
+            before: Some(self.state.directory.clone()),
+            quotes: None,
         })
     }
 }

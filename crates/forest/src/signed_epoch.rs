@@ -1,9 +1,11 @@
 //! One epoch as the feed carries it.
 
+use std::sync::Arc;
+
 use tickproof_core::codec::{Encoded, Malformed, Put, Reader};
 use tickproof_core::{Delegation, Details, Epoch, Keyring, Nonce, Rejection, SignedHead, VerifiedHead};
 
-use crate::{Body, Cut};
+use crate::{Attestation, Body, Cut};
 
 /// The most nonce roots in an epoch: many for each of hundreds of relays.
 pub const MAX_NONCE_ROOTS: usize = 4096;
@@ -24,6 +26,9 @@ pub struct SignedEpoch {
     pub body: Body,
     /// More signatures, which make proofs smaller. An epoch is whole without them, and one from a file has none.
     pub cut: Option<Cut>,
+    /// The signatures of its quotes, which it is whole without too. They are no part of its encoding, which logs hold and
+    /// older nodes read, so the feed carries them behind that.
+    pub attestation: Option<Arc<Attestation>>,
 }
 
 impl SignedEpoch {
@@ -43,6 +48,7 @@ impl SignedEpoch {
         keyring.admit(&self.delegation)?;
         let head = keyring.verify(&self.head)?;
         self.cut.iter().try_for_each(|cut| cut.check(head.head(), keyring))?;
+        self.attestation.iter().try_for_each(|attestation| attestation.check(head.head(), keyring))?;
         if self.body.digest() == self.details.body { Ok(head) } else { Err(Rejection::WrongRoot) }
     }
 
@@ -70,7 +76,8 @@ impl SignedEpoch {
         let (delegation, head, details) = Self::read_front(reader)?;
         let roots = Some(reader.length()?).filter(|roots| *roots <= most_roots);
         reader.take(roots.ok_or(Malformed("a list of nonce roots"))? * size_of::<Nonce>())?;
-        Ok(Self { delegation, head, details, body: reader.blob()?.to_vec().into(), cut: None })
+        let body = reader.blob()?.to_vec().into();
+        Ok(Self { delegation, head, details, body, cut: None, attestation: None })
     }
 }
 

@@ -39,9 +39,21 @@ impl Movers {
     /// `high`.
     #[inline]
     pub fn reach(low: Price, high: Price) -> u64 {
-        let (span, least) = (high.0.abs_diff(low.0), low.0.max(0).max(high.0.saturating_neg()).max(1));
-        let reach = (u128::from(span) << REACH_BITS).div_ceil(least.unsigned_abs().into());
-        reach.try_into().unwrap_or(u64::MAX)
+        let (span, least) = Self::fraction(low, high);
+        span.div_ceil(least).try_into().unwrap_or(u64::MAX)
+    }
+
+    /// Whether `bound` holds for such a lane. This needs no division.
+    #[inline]
+    pub fn is_within(bound: u64, low: Price, high: Price) -> bool {
+        let (span, least) = Self::fraction(low, high);
+        span <= u128::from(bound) * least
+    }
+
+    #[inline]
+    fn fraction(low: Price, high: Price) -> (u128, u128) {
+        let least = low.0.max(0).max(high.0.saturating_neg()).max(1);
+        (u128::from(high.0.abs_diff(low.0)) << REACH_BITS, least.unsigned_abs().into())
     }
 
     /// What a lane's trades since some edge lie within, if its last price at that edge lay within these prices.

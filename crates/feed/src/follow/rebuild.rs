@@ -6,7 +6,7 @@ use std::time::Duration;
 use std::{io, thread};
 
 use tickproof_core::{Epoch, Keyring};
-use tickproof_forest::{Checkpoint, Forest, ForestError, SignedBody, SignedEpoch, View};
+use tickproof_forest::{Checkpoint, Forest, ForestError, Quoting, SignedBody, SignedEpoch, View};
 use tokio::sync::oneshot;
 
 use super::context::{Context, Done, Event};
@@ -104,6 +104,7 @@ impl Worker {
             Job::Follow(signed) => match self.forest.follow(signed, &mut self.keyring) {
                 Ok(view) => {
                     self.time(end);
+                    self.count(view.quoting());
                     self.show(view);
                 }
                 Err(error) => {
@@ -154,6 +155,22 @@ impl Worker {
                 tracing::warn!(from, kept_in = %kept.display(), "{LEAVING}");
             }
             Err(error) => tracing::warn!(from, %error, "{LEAVING}, and cannot keep a copy"),
+        }
+    }
+
+    fn count(&self, quoting: Quoting) {
+        let meters = &self.context.node.meters;
+        match quoting {
+            Quoting::Served => meters.quoted_epochs.add(1),
+            Quoting::Unsigned | Quoting::Underived => meters.unquoted_epochs.add(1),
+            Quoting::Differing => {
+                if meters.misquoted_epochs.get() == 0 {
+                    tracing::warn!(
+                        "the signed quotes are not this relay's, so its proofs are larger: check its release"
+                    );
+                }
+                meters.misquoted_epochs.add(1);
+            }
         }
     }
 

@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use tickproof_core::Epoch;
 use tickproof_core::codec::{Encoded, Malformed, Reader};
-use tickproof_forest::{Body, MAX_BODY_BYTES, SignedBody, SignedEpoch};
+use tickproof_forest::{Attestation, Body, MAX_BODY_BYTES, SignedBody, SignedEpoch};
 
 use super::codec::{fields, variants};
 
@@ -21,6 +21,9 @@ pub(super) const MAX_PIECE_BYTES: usize = 1344;
 const MAX_CODED_BYTES: usize = 8 << 20;
 /// zstd's quickest usual level. Level 3 saves 2% more, in twice the time.
 const LEVEL: i32 = 1;
+/// Starts the zstd frame that holds an [`Attestation`]. It is a *skippable* one (RFC 8878, 3.1.2), which every decoder
+/// passes over, so a node of 0.5.0 reads the epoch before it as it always has.
+const ATTESTATION_MAGIC: [u8; 4] = 0x184d_2a51_u32.to_le_bytes();
 const UNREADABLE: Malformed = Malformed("it does not decompress");
 
 /// Compresses what is sent in bulk.
@@ -57,6 +60,21 @@ pub fn unpacking(packed: &[u8]) -> Result<impl std::io::Read, Malformed> {
 fn unpacked_len(packed: &[u8]) -> Result<usize, Malformed> {
     let stated = zstd::zstd_safe::get_frame_content_size(packed).ok().flatten();
     stated.and_then(|stated| stated.try_into().ok()).ok_or(UNREADABLE)
+}
+
+/// A packed epoch with its attestation, if it has one, behind it.
+fn attested(packed: Bytes, attestation: Option<&Attestation>) -> Bytes {
+    let Some(bytes) = attestation.map(Attestation::to_bytes) else { return packed };
+    [&packed[..], &ATTESTATION_MAGIC, &(bytes.len() as u32).to_le_bytes(), &bytes].concat().into()
+}
+
+/// The attestation behind a packed epoch. Frames after that are left for later releases.
+fn attestation_in(packed: &[u8]) -> Result<Option<Arc<Attestation>>, Malformed> {
+    let end = zstd::zstd_safe::find_frame_compressed_size(packed).map_err(|_| UNREADABLE)?;
+    let Some(frame) = packed[end..].strip_prefix(&ATTESTATION_MAGIC) else { return Ok(None) };
+    let reader = &mut Reader::new(frame);
+    let length = u32::from_le_bytes(reader.array()?) as usize;
+    Ok(Some(Arc::new(Attestation::from_bytes(reader.take(length)?)?)))
 }
 
 /// How a packed epoch of some length is cut. Both ends derive it.
@@ -123,6 +141,11 @@ pub trait Signed: Encoded + Clone {
     /// Its trades.
     fn body_mut(&mut self) -> &mut Body;
 
+    /// Where it keeps the signatures of its quotes, if it can have any.
+    fn attestation_mut(&mut self) -> Option<&mut Option<Arc<Attestation>>> {
+        None
+    }
+
     /// It with an empty body and then that body's [columns](Body::columns), packed. Any other body stays in place.
     fn pack(&self) -> Bytes {
         let mut rest = self.clone();
@@ -131,10 +154,11 @@ pub trait Signed: Encoded + Clone {
         let restore = |columns: &[Vec<u8>; _]| {
             self.label().1 == Portion::Body || Body::from_columns(&columns.concat()).as_ref() == Ok(&body)
         };
-        match body.columns().filter(restore) {
+        let packed = match body.columns().filter(restore) {
             Some(columns) => pack_apart(&Vec::from_iter([rest.to_bytes()].into_iter().chain(columns))),
             None => pack(&self.to_bytes()),
-        }
+        };
+        attested(packed, rest.attestation_mut().and_then(|it| it.as_deref()))
     }
 
     /// Undoes [`Self::pack`]. Nothing is checked.
@@ -147,6 +171,9 @@ pub trait Signed: Encoded + Clone {
         } else {
             *signed.body_mut() = Body::from_columns(reader.rest())?;
         }
+        if let Some(attestation) = signed.attestation_mut() {
+            *attestation = attestation_in(packed)?;
+        }
         Ok(signed)
     }
 }
@@ -154,6 +181,10 @@ pub trait Signed: Encoded + Clone {
 impl Signed for SignedEpoch {
     fn label(&self) -> Label {
         self.epoch().into()
+    }
+
+    fn attestation_mut(&mut self) -> Option<&mut Option<Arc<Attestation>>> {
+        Some(&mut self.attestation)
     }
 
     fn body_mut(&mut self) -> &mut Body {
@@ -209,13 +240,14 @@ impl Parcel {
     /// What a follower that has its body still needs.
     pub fn rest(&self) -> Arc<Packed> {
         let rest = SignedEpoch { body: Body::default(), ..SignedEpoch::clone(&self.signed) };
-        Packed::new(Label(rest.epoch(), Portion::Rest), pack(&rest.to_bytes()))
+        let packed = attested(pack(&rest.to_bytes()), rest.attestation.as_deref());
+        Packed::new(Label(rest.epoch(), Portion::Rest), packed)
     }
 
     /// Puts a body and the packed [rest](Self::rest) together. Nothing is checked.
     pub fn join(body: Body, rest: &[u8]) -> Result<Self, Malformed> {
-        let rest = SignedEpoch::from_bytes(&unpack(rest, MAX_REST_BYTES)?)?;
-        Ok(Self::new(Arc::new(SignedEpoch { body, ..rest })))
+        let signed = SignedEpoch::from_bytes(&unpack(rest, MAX_REST_BYTES)?)?;
+        Ok(Self::new(Arc::new(SignedEpoch { body, attestation: attestation_in(rest)?, ..signed })))
     }
 }
 

@@ -6,6 +6,7 @@ use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 use tempfile::TempDir;
+use tickproof_core::codec::Encoded;
 use tickproof_core::{Digest, Epoch};
 use tickproof_feed::{Holder, Limits, Prospect, inspect, read_epochs, wire};
 use tickproof_forest::{FileId, Kind, PAGE_EPOCHS, Retention, Unavailable};
@@ -28,7 +29,8 @@ fn comes_to_hold_everything(relay: &Relay, exchange: &Exchange) {
     eventually("the relay holds every epoch", || {
         let (view, genuine) = (relay.view(), exchange.view());
         let held = |epoch: &Epoch| {
-            view.epoch(*epoch).map(|held| assert_eq!(Ok(held), genuine.epoch(*epoch))).is_ok()
+            let genuine = genuine.epoch(*epoch).map(|genuine| genuine.to_bytes());
+            view.epoch(*epoch).map(|held| assert_eq!(Ok(held.to_bytes()), genuine)).is_ok()
         };
         (0..view.end().0).map(Epoch).filter(held).count() as u64 == view.end().0
     });
@@ -253,7 +255,10 @@ async fn a_relay_never_leaves_its_history_for_another_even_after_a_restart() {
         let report = inspect(&feed, &relay.address).await.unwrap();
         assert_eq!((report.newest.unwrap().1, report.fork.unwrap().held), (held, held));
         let view = relay.view();
-        assert_eq!(view.latest(), Some(&exchange.view().epoch(Epoch(view.end().0 - 1)).unwrap()));
+        assert_eq!(
+            view.latest().unwrap().to_bytes(),
+            exchange.view().epoch(Epoch(view.end().0 - 1)).unwrap().to_bytes()
+        );
 
         way.point_at(genuine);
         exchange.run(true);

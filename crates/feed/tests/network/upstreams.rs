@@ -4,6 +4,7 @@ use std::io::Write;
 use std::time::Duration;
 
 use tickproof_core::Epoch;
+use tickproof_core::codec::Encoded;
 use tickproof_feed::Limits;
 use tickproof_feed::wire::{Refusal, Reply};
 use tickproof_forest::PAGE_EPOCHS;
@@ -21,7 +22,10 @@ fn a_chain_of_relays_rebuilds_every_epoch_in_order() {
     assert_eq!(second.seen.lock().epochs[0].0, Epoch(0));
     assert_eq!(second.jumps(), 0);
     let view = second.view();
-    assert_eq!(view.latest(), Some(&exchange.view().epoch(Epoch(view.end().0 - 1)).unwrap()));
+    assert_eq!(
+        view.latest().unwrap().to_bytes(),
+        exchange.view().epoch(Epoch(view.end().0 - 1)).unwrap().to_bytes()
+    );
     assert_eq!((second.metric("depth"), second.metric("lies")), (2.0, 0.0));
     let streamed = || exchange.total("streamed_epochs") + first.metric("streamed_epochs");
     eventually("epochs come by datagram", || {
@@ -176,7 +180,10 @@ fn bodies_that_come_ahead_give_a_chain_of_relays_the_same_epochs() {
     exchange.rotate_key();
     second.passes(&exchange, PAGE_EPOCHS);
     let view = second.view();
-    assert_eq!(view.latest(), Some(&exchange.view().epoch(Epoch(view.end().0 - 1)).unwrap()));
+    assert_eq!(
+        view.latest().unwrap().to_bytes(),
+        exchange.view().epoch(Epoch(view.end().0 - 1)).unwrap().to_bytes()
+    );
     assert_eq!((second.jumps(), first.metric("lies"), second.metric("lies")), (0, 0.0, 0.0));
 }
 

@@ -68,7 +68,7 @@ impl Exchange {
     pub fn sign_with(&mut self, bytes: usize, nonces: Digest) -> Arc<SignedEpoch> {
         let (mut signed, mut body) = ((*FIRST.1).clone(), vec![0; bytes]);
         rand::rngs::SmallRng::seed_from_u64(self.epochs.len() as u64).fill_bytes(&mut body);
-        signed.body = body.into();
+        (signed.body, signed.attestation) = (body.into(), None);
         (signed.details.body, signed.details.nonces) = (signed.body.digest(), nonces);
         signed.details.previous =
             self.epochs.last().map_or(Digest::default(), |last| last.head.head.digest(&self.feed));

@@ -6,8 +6,9 @@ use std::arch::x86_64::{
 };
 
 use fearless_simd::prelude::*;
-use fearless_simd::{Avx512, Level, kernel, u8x64, u32x16};
+use fearless_simd::{Avx512, Level, kernel, u8x32, u8x64, u32x16};
 use tickproof_core::Digest;
+use tickproof_core::proof::quote::Short;
 
 use super::{Block, FIRST_STATE, GROUP};
 
@@ -65,6 +66,48 @@ kernel!(
     }
 );
 
+/// Nodes of a tree of quotes, if the processor can make them together. Each input is a word, the salt and its content.
+/// That word is `first_word` in the first, and rises by one.
+#[inline]
+pub(super) fn salted(first_word: u32, salt: &Short, contents: &[&[u8; 32]; GROUP]) -> Option<[Short; GROUP]> {
+    Some(hash_salted(Level::new().as_avx512()?, first_word, salt, contents))
+}
+
+kernel!(
+    fn hash_salted(
+        simd: Avx512,
+        first_word: u32,
+        salt: &Short,
+        contents: &[&[u8; 32]; GROUP],
+    ) -> [Short; GROUP] {
+        const INPUT_BITS: i32 = 8 * (4 + 16 + 32);
+        let mut words = [splat(0); 16];
+        words[0] = u32x16::from_fn(simd, |index| first_word + index as u32).into();
+        for (word, bytes) in words[1..5].iter_mut().zip(salt.as_chunks().0) {
+            *word = splat(i32::from_be_bytes(*bytes));
+        }
+        let mut rows = [splat(0); 8];
+        for (row, [one, other]) in rows.iter_mut().zip(contents.as_chunks().0) {
+            let both = u8x32::from_slice(simd, *one).combine(u8x32::from_slice(simd, *other));
+            *row = swap_bytes(simd, both.into());
+        }
+        words[5..13].copy_from_slice(&transpose(simd, rows));
+        (words[13], words[15]) = (splat(i32::MIN), splat(INPUT_BITS));
+
+        let first = FIRST_STATE.map(|word| u32x16::splat(simd, word).into());
+        let (added, mut halves) = (rounds(simd, first, words), [splat(0); 4]);
+        for (at, word) in halves.iter_mut().enumerate() {
+            *word = swap_bytes(simd, add(first[at], added[at]));
+        }
+        let mut nodes = [Short::default(); GROUP];
+        let rows = shuffle(simd, shuffle(simd, halves));
+        for (four, row) in nodes.as_flattened_mut().chunks_exact_mut(64).zip(rows) {
+            four.copy_from_slice(u8x64::simd_from(simd, row).as_slice());
+        }
+        nodes
+    }
+);
+
 kernel!(
     #[inline]
     fn rounds(_simd: Avx512, state: [__m512i; 8], words: [__m512i; 16]) -> [__m512i; 8] {
@@ -93,17 +136,18 @@ kernel!(
     }
 );
 
-/// Four perfect shuffles of a square of sixteen by sixteen words turn its rows into columns.
+/// Four perfect shuffles of sixteen rows of `N` words, which lie end to end, turn them into `N` columns.
 #[inline(always)]
-fn transpose(simd: Avx512, rows: [__m512i; 16]) -> [__m512i; 16] {
+fn transpose<const N: usize>(simd: Avx512, rows: [__m512i; N]) -> [__m512i; N] {
     shuffle(simd, shuffle(simd, shuffle(simd, shuffle(simd, rows))))
 }
 
 #[inline(always)]
-fn shuffle(simd: Avx512, rows: [__m512i; 16]) -> [__m512i; 16] {
+fn shuffle<const N: usize>(simd: Avx512, rows: [__m512i; N]) -> [__m512i; N] {
     let mut shuffled = rows;
-    for index in 0..8 {
-        let (upper, lower) = (u32x16::simd_from(simd, rows[index]), u32x16::simd_from(simd, rows[index + 8]));
+    for index in 0..N / 2 {
+        let (upper, lower) =
+            (u32x16::simd_from(simd, rows[index]), u32x16::simd_from(simd, rows[index + N / 2]));
         (shuffled[2 * index], shuffled[2 * index + 1]) =
             (upper.zip_low(lower).into(), upper.zip_high(lower).into());
     }

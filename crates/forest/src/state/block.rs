@@ -15,6 +15,7 @@ use crate::hashes::Hashes;
 use crate::integers::{gcd, offsets};
 use crate::links::{Strip, chain_base};
 use crate::patched::{Edit, Patched};
+use crate::quotes::Trading;
 use crate::store::Part;
 use crate::threads::Threads;
 
@@ -118,15 +119,17 @@ impl Step<'_> {
         self.block.pasts.fetch_counts();
     }
 
-    /// Adds each block's segments, in the order of their places, to the open page. Returns their strip.
-    pub fn append(run: &mut [(Self, &mut [Added<'_>])]) -> Strip {
+    /// Adds each block's segments, in the order of their places, to the open page. Returns their strip, and what the
+    /// lanes' quotes need of them.
+    pub fn append(run: &mut [(Self, &mut [Added<'_>])]) -> (Strip, Vec<Trading>) {
         run.iter().for_each(|(step, _)| step.fetch());
         run.iter().for_each(|(step, segments)| step.fetch_leaves(indices(segments)));
         let (format, segments) = (run[0].0.format, run.iter().flat_map(|(_, segments)| segments.iter()));
+        let mut traded = Vec::with_capacity(segments.clone().count());
         let mut strip = Strip::new(run.len(), segments.map(|added| added.segment));
         Hashes::with(|hashes| {
-            let mut blocks =
-                Vec::from_iter(run.iter_mut().map(|(step, segments)| step.add(segments, &mut strip, hashes)));
+            let added = run.iter_mut().map(|(step, it)| step.add(it, &mut strip, &mut traded, hashes));
+            let mut blocks = Vec::from_iter(added);
             let mut digests = hashes.finish();
             for Appended { indices, lanes, leaves } in &mut blocks {
                 for index in offsets(*indices) {
@@ -148,11 +151,17 @@ impl Step<'_> {
                 offsets(*indices).zip(&mut trees).for_each(|(index, tree)| leaves[index].tree = tree);
             }
         });
-        strip
+        (strip, traded)
     }
 
     /// Adds its segments, and gives `hashes` the next link of each lane's three chains.
-    fn add(&mut self, segments: &mut [Added<'_>], strip: &mut Strip, hashes: &mut Hashes) -> Appended<'_> {
+    fn add(
+        &mut self,
+        segments: &mut [Added<'_>],
+        strip: &mut Strip,
+        traded: &mut Vec<Trading>,
+        hashes: &mut Hashes,
+    ) -> Appended<'_> {
         let (epoch, offset, indices) = (self.epoch, self.epoch % PAGE_EPOCHS, indices(segments));
         let (mut lanes, mut leaves) =
             (Arc::make_mut(self.block).lanes.edit(indices), Arc::make_mut(self.leaves).leaves.edit(indices));
@@ -169,7 +178,8 @@ impl Step<'_> {
             hashes.add(|input| label.node(Tag::Link).put_hashed(&[links, digest], input));
             lane.mask |= 1 << offset;
 
-            let prices = Prices::of(stats);
+            let (prices, before) =
+                (Prices::of(stats), (leaf.totals.sums.count > 0).then_some(leaf.totals.close));
             hashes.add(|input| prices.put_chained(&leaf.chain, input));
             (leaf.totals.sums, leaf.totals.scale) =
                 (leaf.totals.sums.plus(&stats.sums), leaf.totals.scale.common(scale));
@@ -178,6 +188,7 @@ impl Step<'_> {
                 leaf.tick = [prices.low, prices.high, prices.open, prices.close]
                     .iter()
                     .fold(leaf.tick, |tick, price| gcd(price.0.unsigned_abs(), tick));
+                traded.push(Trading { lane: leaf.lane, prices, before, totals: leaf.totals });
             }
         }
         Appended { indices, lanes, leaves }

@@ -27,6 +27,7 @@ use crate::logs::Logs;
 use crate::market::{Market, Traded};
 use crate::names::Names;
 use crate::patched::pick;
+use crate::quotes::Trail;
 use crate::store::{PageFile, PageHeader, Part};
 use crate::threads::Threads;
 use crate::{Body, ForestError, GENUINE};
@@ -62,6 +63,8 @@ pub(crate) struct State {
     /// What its file is to hold of the notices at its end.
     notices: Vec<u8>,
     pub market: Market,
+    /// It starts empty at a checkpoint, and format 1 adds nothing to it.
+    pub trail: Trail,
     /// The digest of the newest page file.
     pub page: Digest,
     /// Over each block's lane numbers and unfinished rungs, as of the newest page's end.
@@ -146,6 +149,7 @@ impl State {
             bodies: Vec::new(),
             notices: Vec::new(),
             market,
+            trail: Trail::default(),
             page,
             carried_lanes: Arc::default(),
             carried: page,
@@ -291,7 +295,9 @@ impl State {
             _ => return Err(Malformed("a word of the sources is missing or out of place").into()),
         }
         self.end += 1;
-        let (by_place, lanes) = self.by_place(&segments, &mut scratch, &mut changed, threads)?;
+        let mut renamed = Vec::new();
+        let (by_place, lanes) =
+            self.by_place(&segments, &mut scratch, (&mut changed, &mut renamed), threads)?;
         let mut added = self.gather(self.end - 1, &by_place, &mut scratch, threads)?;
         let mut traded = Vec::with_capacity(added.len());
         for (&Added { segment, scale, ref stats, .. }, lane) in added.iter().zip(lanes) {
@@ -305,8 +311,12 @@ impl State {
         let by_block = Vec::from_iter(added.chunk_by_mut(|a, b| block_of(a) == block_of(b)));
         let blocks = Vec::from_iter(by_block.iter().map(|segments| block_of(&segments[0])));
         let mut steps = Vec::from_iter(self.steps(&blocks, &mut scratch, threads).into_iter().zip(by_block));
-        let strips = threads.map(runs(&mut steps, |(_, segments)| segments.len()), Step::append);
+        let appended = threads.map(runs(&mut steps, |(_, segments)| segments.len()), Step::append);
+        let (strips, trading): (Vec<_>, Vec<_>) = appended.into_iter().unzip();
         self.strips.push(Strips::new(strips));
+        if format == Format::Two {
+            self.trail.push(trading.iter().flatten(), renamed);
+        }
         scratch.pass(self.end - 1);
         scratch.segments = segments.len();
         if !records.is_empty() {
@@ -378,7 +388,7 @@ impl State {
         &mut self,
         segments: &'a [Segment<'a>],
         scratch: &mut Scratch,
-        changed: &mut Changed,
+        (changed, renamed): (&mut Changed, &mut Vec<(u32, u32)>),
         threads: Threads,
     ) -> Result<(Vec<Placed<'a>>, Vec<u32>), ForestError> {
         // A symbol's lane, and whether it has traded lately.
@@ -413,9 +423,11 @@ impl State {
             if **self.names.get(before) == *segment.name {
                 return Err(Malformed("a symbol has two segments in one epoch").into());
             }
+            renamed.push((before, lane));
             let before = self.directory.places.of(before);
             let next = std::mem::replace(&mut Arc::make_mut(&mut self.directory).at_mut(before).next, lane);
             self.push_lane(Leaf::new(lane, next), Past::default());
+            renamed.push((lane, next));
             changed.mark(before);
             by_place.push((lane, lane, segment));
         }

@@ -1,0 +1,198 @@
+//! What every node derives for each edge, so that live results need no proof from history: each lane's quote, the
+//! salted tree over them, and the movers. None of it is stored, and no head commits to it.
+//!
+//! | Step | When | Makes |
+//! |---|---|---|
+//! | [`Trail::push`] | With every epoch | The prices of the last few seconds |
+//! | [`Unsalted::new`] | Before the head is signed | The quotes, their digests and the movers |
+//! | [`Unsalted::sign`], [`Unsalted::check`] | After it | The tree, and [`Quotes`] that may be served |
+//!
+//! The bytes follow from the history alone. A node that has not yet followed [`LONGEST_HORIZON`] epochs derives none.
+//! See `journal/deriving-quotes.md`.
+//!
+//! [`LONGEST_HORIZON`]: tickproof_core::proof::quote::LONGEST_HORIZON
+
+mod attestation;
+mod movers;
+mod sheet;
+#[cfg(test)]
+mod tests;
+mod trail;
+mod tree;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use tickproof_core::proof::quote::{Quote, Salt};
+use tickproof_core::proof::quoted::{SignedStatement, Statement};
+use tickproof_core::{Feed, SignedHead, Signer, Stint};
+
+pub use self::attestation::Attestation;
+use self::sheet::Sheet;
+pub(crate) use self::sheet::Unsalted;
+pub(crate) use self::trail::{Trading, Trail};
+use self::tree::SaltedTree;
+pub use self::tree::Step;
+use crate::View;
+use crate::threads::Threads;
+
+/// The most edges remembered: a catch-up of ten seconds, and the step before it.
+const MAX_EDGES: usize = 112;
+/// About the most memory for them, which is enough for all of them if 20,000 symbols trade.
+const MAX_BYTES: usize = 192 << 20;
+
+/// The quotes and movers of one edge, which this node has derived and the exchange has signed.
+pub struct Quotes {
+    sheet: Arc<Sheet>,
+    tree: SaltedTree,
+    stint: Stint,
+    /// By [`attestation::KINDS`].
+    signed: [SignedStatement; 3],
+}
+
+impl Quotes {
+    /// The edge.
+    #[inline]
+    pub fn edge(&self) -> u64 {
+        self.sheet.edge
+    }
+
+    /// That of the edge's epoch.
+    #[inline]
+    pub fn stint(&self) -> &Stint {
+        &self.stint
+    }
+
+    /// The statement with the salt, with the movers, or with both. Asked for neither, it gives the first.
+    #[inline]
+    pub fn signed(&self, salt: bool, movers: bool) -> &SignedStatement {
+        &self.signed[usize::from(movers) << usize::from(salt)]
+    }
+
+    /// The lane of `name` at this edge, or else that of the last name before it.
+    pub fn cover(&self, name: &str) -> u32 {
+        self.sheet.names.cover(name)
+    }
+
+    /// A lane's leaf, counted from the left, if the tree has one for it. It may differ at the next edge.
+    #[inline]
+    pub fn slot(&self, lane: u32) -> Option<u32> {
+        self.sheet.slot(lane)
+    }
+
+    /// A lane's quote, if it has a slot.
+    #[inline]
+    pub fn quote(&self, lane: u32) -> Option<Quote<'_>> {
+        self.sheet.quote(lane)
+    }
+
+    /// Passes `each` the nodes of the paths to some `slots` in pre-order. Those must rise, and there must be one.
+    #[inline]
+    pub fn walk(&self, slots: &[u32], each: &mut impl FnMut(Step<'_>)) {
+        self.tree.walk(slots, each);
+    }
+
+    /// Fetches the lowest siblings above a slot.
+    #[inline]
+    pub fn fetch_path(&self, slot: u32) {
+        self.tree.fetch_path(slot);
+    }
+}
+
+impl Unsalted {
+    fn salted(&self, head: &SignedHead, threads: Threads) -> (SaltedTree, Statement) {
+        let salt = Salt::of(&head.signature);
+        let statement = Statement {
+            epoch: head.head.epoch,
+            serial: head.head.serial,
+            resumed: self.stint.resumed(),
+            amended_at: self.sheet.logs.edge,
+            standing: head.head.standing,
+            salt: Some(salt),
+            movers: Some(self.movers.clone()),
+        };
+        (SaltedTree::new(&salt, &self.digests, threads), statement)
+    }
+
+    fn served(&self, tree: SaltedTree, attestation: &Attestation) -> Quotes {
+        Quotes { sheet: self.sheet.clone(), tree, stint: self.stint, signed: attestation.statements() }
+    }
+
+    /// Signs them for the epoch that has this `head`.
+    pub fn sign(&self, feed: &Feed, head: &SignedHead, signer: &Signer) -> (Quotes, Attestation) {
+        let (tree, statement) = self.salted(head, Threads::new(SaltedTree::micros(self.digests.len())));
+        let attestation = Attestation::sign(feed, statement, self.stint, tree.root, signer);
+        (self.served(tree, &attestation), attestation)
+    }
+
+    /// They as they may be served, if an `attestation` that has been [checked](Attestation::check) is of just these.
+    pub fn check(&self, head: &SignedHead, attestation: &Attestation) -> Option<Quotes> {
+        let (tree, statement) = self.salted(head, Threads::NONE);
+        attestation.is_of(&statement, &self.stint, &tree.root).then(|| self.served(tree, attestation))
+    }
+}
+
+/// What became of the quotes of a view's newest epoch.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Quoting {
+    /// They may be served.
+    Served,
+    /// The epoch came without an [`Attestation`].
+    #[default]
+    Unsigned,
+    /// This node has not yet followed enough epochs to derive them.
+    Underived,
+    /// This node has derived others than the exchange has signed.
+    Differing,
+}
+
+/// What a view remembers of quotes.
+#[derive(Clone, Default)]
+pub(crate) struct Quoted {
+    pub outcome: Quoting,
+    /// Those of its own edge, on which the next are built.
+    pub newest: Option<Arc<Unsalted>>,
+    /// By rising edge, and all of one key and stint. A subscriber that has met those refuses older ones.
+    served: VecDeque<Arc<Quotes>>,
+    bytes: usize,
+}
+
+impl Quoted {
+    /// Moves on to the edge after `head`, which is of this `stint`.
+    pub fn push(
+        &mut self,
+        head: &SignedHead,
+        stint: Stint,
+        derived: Option<Arc<Unsalted>>,
+        quotes: Result<Quotes, Quoting>,
+    ) {
+        (self.newest, self.outcome) = (derived, *quotes.as_ref().err().unwrap_or(&Quoting::Served));
+        let bytes = |quotes: &Quotes| quotes.sheet.memory_bytes() + quotes.tree.memory_bytes();
+        self.bytes += quotes.as_ref().map_or(0, bytes);
+        self.served.extend(quotes.map(Arc::new));
+        let is_current = |old: &Quotes| {
+            (old.signed[0].statement.serial, old.stint) == (head.head.serial, stint)
+                && old.edge() + MAX_EDGES as u64 > head.head.epoch.0 + 1
+        };
+        while let Some(old) = self.served.pop_front_if(|old| self.bytes > MAX_BYTES || !is_current(old)) {
+            self.bytes -= bytes(&old);
+        }
+    }
+}
+
+impl View {
+    /// The quotes of one of the last edges, if they may be served.
+    #[inline]
+    pub fn quotes(&self, edge: u64) -> Option<&Quotes> {
+        let served = &self.quoted.served;
+        let age = usize::try_from(served.back()?.edge().checked_sub(edge)?).ok()?;
+        // Only edges without quotes make it lie later than its age says.
+        let later = served.range(served.len().saturating_sub(age + 1)..);
+        later.map(|it| &**it).find(|it| it.edge() >= edge).filter(|it| it.edge() == edge)
+    }
+
+    /// What became of those of the newest epoch.
+    pub fn quoting(&self) -> Quoting {
+        self.quoted.outcome
+    }
+}

@@ -1,0 +1,262 @@
+//! Every slot's quote at one edge. An edge holds only the totals and bars that have changed with it, and refers to the rest.
+
+use std::sync::Arc;
+
+use tickproof_core::proof::movers::Movers;
+use tickproof_core::proof::quote::{Bars, LONGEST_HORIZON, Quote, put_bars};
+use tickproof_core::proof::totals::Totals;
+use tickproof_core::{Digest, Stint};
+
+use super::movers::Furthest;
+use super::trail::{GROUP_LANES, Moves, Pass, members};
+use super::tree::MAX_SLOTS;
+use crate::PAGE_EPOCHS;
+use crate::directory::{Directory, Places};
+use crate::fetch::fetch;
+use crate::hashes::Hashes;
+use crate::logs::Logs;
+use crate::names::Names;
+use crate::state::State;
+
+/// The edges whose changes a sheet holds. A lane that has not changed for so long is idle.
+const EDGES: usize = LONGEST_HORIZON as usize + 1;
+/// What [`put_bars`] writes for a lane that has none.
+const NO_BARS: &[u8] = &[0];
+
+/// What changed at one edge.
+#[derive(Default)]
+struct Changes {
+    totals: Vec<Totals>,
+    /// Each behind a byte of length.
+    bars: Vec<u8>,
+}
+
+/// Where something lies among the [`Changes`]: its edge modulo [`EDGES`], and its index there.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct At(u32);
+
+impl At {
+    /// Stands for the totals or bars of an *idle* lane, which has no trade in the longest horizon.
+    const IDLE: Self = Self(u32::MAX);
+    const INDEX_BITS: u32 = 26;
+
+    fn new(edge: u64, index: usize) -> Self {
+        Self(((edge % EDGES as u64) as u32) << Self::INDEX_BITS | index as u32)
+    }
+
+    /// Its changes and its index, unless it is idle.
+    #[inline]
+    fn among(self, all: &[Arc<Changes>; EDGES]) -> Option<(&Changes, usize)> {
+        let index = self.0 & ((1 << Self::INDEX_BITS) - 1);
+        Some((all.get((self.0 >> Self::INDEX_BITS) as usize)?, index as usize))
+    }
+}
+
+/// One slot's.
+#[derive(Clone, Copy)]
+struct Row {
+    totals: At,
+    bars: At,
+    /// The lane whose name sorts next, or 0.
+    next: u32,
+}
+
+impl Row {
+    const IDLE: Self = Self { totals: At::IDLE, bars: At::IDLE, next: 0 };
+}
+
+pub(super) struct Sheet {
+    pub edge: u64,
+    pub names: Arc<Names>,
+    pub logs: Logs,
+    /// Those that lanes had during the edge's epoch. The first are the slots.
+    places: Places,
+    rows: Vec<Row>,
+    changes: [Arc<Changes>; EDGES],
+    /// That of an edge less than a page ago, which has the totals of every idle lane.
+    idle: Arc<Directory>,
+}
+
+impl Sheet {
+    #[inline]
+    pub fn slot(&self, lane: u32) -> Option<u32> {
+        Some(self.places.of(lane)).filter(|place| (*place as usize) < self.rows.len())
+    }
+
+    #[inline]
+    pub fn quote(&self, lane: u32) -> Option<Quote<'_>> {
+        let row = &self.rows[self.slot(lane)? as usize];
+        let bars = row
+            .bars
+            .among(&self.changes)
+            .map_or(NO_BARS, |(changes, at)| &changes.bars[at + 1..][..changes.bars[at].into()]);
+        let totals = self.totals(row).unwrap_or_else(|| totals_in(&self.idle, lane));
+        Some(self.quote_of(lane, row, totals, bars))
+    }
+
+    /// Those of a row that is not idle.
+    #[inline]
+    fn totals(&self, row: &Row) -> Option<&Totals> {
+        row.totals.among(&self.changes).map(|(changes, at)| &changes.totals[at])
+    }
+
+    #[inline]
+    fn quote_of<'a>(&'a self, lane: u32, row: &Row, totals: &Totals, bars: &'a [u8]) -> Quote<'a> {
+        let (name, next) = (self.names.of_leaf(lane), self.names.get(row.next));
+        Quote { name, next, totals: *totals, amended_at: self.logs.of(lane).edge, bars }
+    }
+
+    /// The memory that it does not share with the sheet before.
+    pub fn memory_bytes(&self) -> usize {
+        let Changes { totals, bars } = &*self.changes[self.edge as usize % EDGES];
+        size_of_val(&self.rows[..]) + totals.capacity() * size_of::<Totals>() + bars.capacity()
+    }
+}
+
+#[inline]
+fn totals_in(directory: &Directory, lane: u32) -> &Totals {
+    &directory.find(lane).expect("a lane that has not just traded is not new").1.totals
+}
+
+/// All of an edge's quotes that does not depend on the salt.
+pub(crate) struct Unsalted {
+    pub(super) sheet: Arc<Sheet>,
+    /// By slot.
+    pub(super) digests: Vec<Digest>,
+    pub(super) movers: Movers,
+    pub(super) stint: Stint,
+    /// Names its history.
+    epoch: Arc<Moves>,
+}
+
+impl Unsalted {
+    /// Those at the edge of `state`, unless it lacks the epochs for that. `before` is the directory at the edge before.
+    /// They are the same with or without the `earlier` ones, which save work if they are of that edge.
+    pub fn new(state: &State, before: &Arc<Directory>, earlier: Option<&Self>) -> Option<Self> {
+        let (trail, edge) = (&state.trail, state.end);
+        let epoch = trail.epoch(0).filter(|_| trail.is_whole(edge))?.clone();
+        let earlier = earlier.filter(|it| trail.epoch(1).is_some_and(|own| Arc::ptr_eq(own, &it.epoch)));
+        let (mut builder, mut due) = Builder::new(state, before, earlier);
+        for &(lane, next) in &*trail.renamed {
+            builder.sheet.slot(lane).into_iter().for_each(|it| builder.sheet.rows[it as usize].next = next);
+            due.push(lane);
+        }
+        due.extend(builder.sheet.logs.lanes_after(edge - 1));
+        due.sort_unstable();
+
+        let mut furthest = Furthest::default();
+        Hashes::with(|hashes| {
+            trail.pass(&due, |pass| {
+                let lanes = builder.fetch(pass);
+                for index in members(pass.active()) {
+                    furthest.add(pass.first + index as u32, pass.range(index), &state.names);
+                }
+                builder.add(pass, lanes, hashes);
+            });
+            builder
+                .slots
+                .iter()
+                .zip(hashes.finish())
+                .for_each(|(slot, it)| builder.digests[*slot as usize] = it);
+        });
+        let Builder { mut sheet, digests, mut changes, .. } = builder;
+        changes.totals.shrink_to_fit();
+        sheet.changes[edge as usize % EDGES] = Arc::new(changes);
+        let (movers, stint) = (furthest.movers(&state.names), state.stint());
+        Some(Self { sheet: Arc::new(sheet), digests, movers, stint, epoch })
+    }
+}
+
+/// A sheet that still lacks its own edge's changes.
+struct Builder<'a> {
+    before: &'a Directory,
+    sheet: Sheet,
+    digests: Vec<Digest>,
+    changes: Changes,
+    /// Those whose digests are being made.
+    slots: Vec<u32>,
+}
+
+impl<'a> Builder<'a> {
+    /// With the rows that can be taken over. Also returns the lanes that have a slot and no such row, but for new ones.
+    fn new(state: &State, before: &'a Arc<Directory>, earlier: Option<&Unsalted>) -> (Self, Vec<u32>) {
+        let (slots, places) = (state.lanes().min(MAX_SLOTS), before.places.clone());
+        let kept = earlier.filter(|it| it.sheet.places.is(&places));
+        let (mut rows, mut digests) =
+            kept.map(|it| (it.sheet.rows.clone(), it.digests.clone())).unwrap_or_default();
+        rows.resize(slots, Row::IDLE);
+        digests.resize(slots, Digest::default());
+        let mut fresh = Vec::new();
+        for lane in 0..if kept.is_some() { 0 } else { before.len() as u32 } {
+            let slot = places.of(lane) as usize;
+            match earlier.and_then(|it| Some((it, it.sheet.slot(lane)? as usize))) {
+                _ if slot >= slots => {}
+                Some((it, old)) => (rows[slot], digests[slot]) = (it.sheet.rows[old], it.digests[old]),
+                None => {
+                    rows[slot].next = before.at(slot as u32).next;
+                    fresh.push(lane);
+                }
+            }
+        }
+        let same_page = earlier.filter(|_| !(state.end - 1).is_multiple_of(PAGE_EPOCHS));
+        let sheet = Sheet {
+            edge: state.end,
+            names: state.names.clone(),
+            logs: state.directory.logs.clone(),
+            places,
+            rows,
+            changes: earlier
+                .map_or_else(|| [(); EDGES].map(|()| Arc::default()), |it| it.sheet.changes.clone()),
+            idle: same_page.map_or(before, |it| &it.sheet.idle).clone(),
+        };
+        let last = &sheet.changes[(state.end - 1) as usize % EDGES];
+        let changes = Changes {
+            totals: Vec::with_capacity(state.trail.traded()),
+            bars: Vec::with_capacity(last.bars.len() + last.bars.len() / 8),
+        };
+        (Self { before, sheet, digests, changes, slots: Vec::new() }, fresh)
+    }
+
+    /// Fetches what adding a group reads, and gives a bit for each of its lanes that has changed and has a slot.
+    fn fetch(&self, pass: &Pass<'_>) -> u64 {
+        let (sheet, mut lanes) = (&self.sheet, 0);
+        for index in members(pass.changed) {
+            let Some(slot) = sheet.slot(pass.first + index as u32) else { continue };
+            let row = &sheet.rows[slot as usize];
+            sheet.totals(row).filter(|_| pass.traded() >> index & 1 == 0).into_iter().for_each(fetch);
+            fetch(&**sheet.names.get(row.next));
+            lanes |= 1 << index;
+        }
+        lanes
+    }
+
+    /// Makes the rows of those `lanes` of a group that have a bit, and gives `hashes` their quotes.
+    fn add(&mut self, pass: &Pass<'_>, lanes: u64, hashes: &mut Hashes) {
+        let (Self { before, sheet, changes, slots, .. }, mut traded) = (self, [None; GROUP_LANES]);
+        members(pass.traded()).zip(pass.totals).for_each(|(index, totals)| traded[index] = Some(totals));
+        for index in members(lanes) {
+            let (lane, bars): (_, Bars) = (pass.first + index as u32, pass.bars(index));
+            let slot = sheet.places.of(lane);
+            let mut row = sheet.rows[slot as usize];
+            let held = sheet.totals(&row).filter(|_| traded[index].is_none());
+            let totals = traded[index].or(held).unwrap_or_else(|| totals_in(before, lane));
+            let mut written = NO_BARS;
+            if let [.., None] = bars {
+                row = Row { next: row.next, ..Row::IDLE };
+            } else {
+                if held.is_none() {
+                    row.totals = At::new(sheet.edge, changes.totals.len());
+                    changes.totals.push(*totals);
+                }
+                let start = changes.bars.len();
+                changes.bars.push(0);
+                put_bars(&bars, totals, &mut changes.bars);
+                changes.bars[start] = (changes.bars.len() - start - 1) as u8;
+                (row.bars, written) = (At::new(sheet.edge, start), &changes.bars[start + 1..]);
+            }
+            hashes.add(|input| sheet.quote_of(lane, &row, totals, written).put_hashed(input));
+            sheet.rows[slot as usize] = row;
+            slots.push(slot);
+        }
+    }
+}
