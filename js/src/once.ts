@@ -121,13 +121,20 @@ export async function symbols(
 export async function verify(
   feed: string,
   recording: Uint8Array,
-  options: { lowestSerial?: number; acceptIncomplete?: boolean; acceptOtherZoneRules?: boolean; wasm?: Wasm } = {},
+  options: {
+    lowestSerial?: number;
+    acceptIncomplete?: boolean;
+    acceptOtherZoneRules?: boolean;
+    wasm?: Wasm;
+  } = {},
 ): Promise<Recorded[]> {
   checkOptions(options, ["lowestSerial", "acceptIncomplete", "acceptOtherZoneRules", "wasm"]);
   if (!(recording instanceof Uint8Array)) throw new TypeError("give the recording as a Uint8Array");
   const [module, results] = [await Module.instantiate(options.wasm), [] as Recorded[]];
   const { lowestSerial, acceptIncomplete, acceptOtherZoneRules } = options;
-  module.write(JSON.stringify([feed, lowestSerial, acceptIncomplete ?? false, acceptOtherZoneRules ?? false]));
+  module.write(
+    JSON.stringify([feed, lowestSerial, acceptIncomplete ?? false, acceptOtherZoneRules ?? false]),
+  );
   module.text(module.calls.start_check());
   for (let at = 0; at < recording.length; at += PIECE_BYTES) {
     module.write(recording.subarray(at, at + PIECE_BYTES));

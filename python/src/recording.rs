@@ -33,8 +33,12 @@ pub fn verify(
     let unreadable = |error| file_error(path.display(), error);
     let unproven = |error: recording::RecordingError| {
         let hint = match error {
-            recording::RecordingError::Incomplete(_) => ". To take it all the same, pass accept_incomplete=True",
-            recording::RecordingError::Strays { .. } => ". To take it all the same, pass accept_other_zone_rules=True",
+            recording::RecordingError::Incomplete(_) => {
+                ". To take it all the same, pass accept_incomplete=True"
+            }
+            recording::RecordingError::Strays { .. } => {
+                ". To take it all the same, pass accept_other_zone_rules=True"
+            }
             _ => "",
         };
         RecordingError::new_err(format!("{}: {error}{hint}", path.display()))

@@ -142,7 +142,7 @@ def verify(
 ) -> list[Recorded]:
     """Checks a recording or a receipt with no network, and gives its results. None of them is fresh.
 
-    It cannot tell whether a later recovery or rollback has given them up. The command `tickproof verify` asks the feed.
+    It cannot tell whether a later recovery or rollback has given them up. The command asks the feed.
 
     Args:
         lowest_serial: Accepts signing keys from this one on, whatever the feed's file has retired.

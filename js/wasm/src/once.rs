@@ -56,8 +56,9 @@ pub extern "C" fn start_check() -> bool {
         let (feed, lowest_serial, incomplete, other_rules): (String, Option<u32>, bool, bool) =
             serde_json::from_slice(input).map_err(|error| throw("TypeError", error))?;
         let file = read_feed(&feed)?;
-        let replay =
-            Replay::new(file.feed, lowest_serial.unwrap_or(file.lowest_serial)).accepting_incomplete(incomplete).accepting_other_zone_rules(other_rules);
+        let replay = Replay::new(file.feed, lowest_serial.unwrap_or(file.lowest_serial))
+            .accepting_incomplete(incomplete)
+            .accepting_other_zone_rules(other_rules);
         CHECK.set(Some(Check { replay, queries: BTreeMap::new(), entries: VecDeque::new() }));
         Ok(())
     })
@@ -72,7 +73,9 @@ pub extern "C" fn check() -> bool {
             check.replay.read(input, &mut entries).map_err(|error| {
                 let hint = match error {
                     RecordingError::Incomplete(_) => ". To take it all the same, pass acceptIncomplete: true",
-                    RecordingError::Strays { .. } => ". To take it all the same, pass acceptOtherZoneRules: true",
+                    RecordingError::Strays { .. } => {
+                        ". To take it all the same, pass acceptOtherZoneRules: true"
+                    }
                     _ => "",
                 };
                 throw("RecordingError", format!("{error}{hint}"))
