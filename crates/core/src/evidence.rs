@@ -7,6 +7,8 @@ use std::sync::Arc;
 
 use crate::codec::{Encoded, Malformed, Put, Reader};
 use crate::merkle::read_paths;
+use crate::proof::quoted::{Entry, QUOTED};
+pub use crate::verify::Quoted;
 use crate::{Delegation, Digest, Epoch, Format, QueryId, SignedHead, SignedNode, Standing, Stint, TimeProof};
 
 /// The longest frame: one epoch of a very busy market, or a page of every symbol.
@@ -34,7 +36,7 @@ pub fn put_frame(out: &mut Vec<u8>, kind: u8, fill: impl FnOnce(&mut Vec<u8>)) {
     out.close_blob(start);
 }
 
-/// How an update proves its epochs.
+/// How an update proves its epochs. Its number is the kind of the update's frame.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Method {
     /// By the query's lanes.
@@ -43,6 +45,15 @@ pub enum Method {
     Held,
     /// By tables of every symbol's totals.
     Table,
+    /// By the quotes of its [anchor](Anchor::Quoted). The proof is only the leaving edge.
+    Quotes = 15,
+    /// The same by that anchor's movers.
+    Movers = 16,
+}
+
+impl Method {
+    /// Each one.
+    pub const ALL: [Self; 5] = [Self::Trees, Self::Held, Self::Table, Self::Quotes, Self::Movers];
 }
 
 /// All that one query needs from a run of epochs.
@@ -76,6 +87,8 @@ pub enum Anchor {
     Node(SignedNode),
     /// A head with the paths of several updates.
     Shared(Arc<SharedPaths>),
+    /// Quotes, movers or both. From a relay, the same frame holds the updates that they prove.
+    Quoted(Arc<Quoted>),
 }
 
 impl Anchor {
@@ -85,6 +98,7 @@ impl Anchor {
             Self::Head(signed) => signed.head.epoch,
             Self::Node(node) => node.epoch,
             Self::Shared(shared) => shared.signed.head.epoch,
+            Self::Quoted(frame) => frame.signed().statement.epoch,
         }
     }
 
@@ -94,6 +108,7 @@ impl Anchor {
             Self::Head(signed) => signed.head.serial,
             Self::Node(node) => node.serial,
             Self::Shared(shared) => shared.signed.head.serial,
+            Self::Quoted(frame) => frame.signed().statement.serial,
         }
     }
 
@@ -101,6 +116,7 @@ impl Anchor {
     pub fn standing(&self) -> Option<Standing> {
         match self {
             Self::Node(node) => node.standing,
+            Self::Quoted(frame) => frame.signed().statement.standing,
             _ => self.head()?.head.standing,
         }
     }
@@ -109,7 +125,7 @@ impl Anchor {
     pub fn head(&self) -> Option<&SignedHead> {
         match self {
             Self::Head(signed) => Some(signed),
-            Self::Node(_) => None,
+            Self::Node(_) | Self::Quoted(_) => None,
             Self::Shared(shared) => Some(&shared.signed),
         }
     }
@@ -123,6 +139,7 @@ impl Anchor {
                 node.standing.inspect(|standing| standing.put(node.epoch, out));
             }),
             Self::Shared(shared) => SharedPaths::put(&shared.signed, &shared.paths, out),
+            Self::Quoted(frame) => frame.put(out),
         }
     }
 }
@@ -210,13 +227,14 @@ impl<'a> Evidence<'a> {
     /// Reads a frame from [`split_frame`].
     pub fn decode(frame: &'a [u8]) -> Result<Self, Malformed> {
         let reader = &mut Reader::new(frame);
-        let evidence = match reader.byte()? {
-            kind @ 0..=2 => {
-                let method = [Method::Trees, Method::Held, Method::Table][usize::from(kind)];
-                let (id, from) = (reader.varint32()?, Epoch::decode(reader)?);
-                let to = Epoch(from.0 + Epoch::decode(reader)?.0);
-                return Ok(Self::Update(Update { id, method, from, to, proof: reader.rest() }));
-            }
+        let kind = reader.byte()?;
+        if let Some(method) = Method::ALL.into_iter().find(|method| *method as u8 == kind) {
+            let (id, from) = (reader.varint32()?, Epoch::decode(reader)?);
+            let to = Epoch(from.0 + Epoch::decode(reader)?.0);
+            return Ok(Self::Update(Update { id, method, from, to, proof: reader.rest() }));
+        }
+        let evidence = match kind {
+            QUOTED => return Ok(Self::Anchor(Anchor::Quoted(Arc::new(Quoted::read(reader.rest())?)))),
             3 => Self::Delegation(Delegation::decode(reader)?),
             4 => Self::Anchor(Anchor::Head(SignedHead::decode(reader)?)),
             11 => {
@@ -247,7 +265,7 @@ pub enum Claim<'a> {
         anchor: Anchor,
         /// The run and its proof.
         update: Update<'a>,
-        /// The length of its frame, and of its anchor's if it is the first under that.
+        /// The length of its frame, and of its anchor's if it is the first under that. Those in one frame share it evenly.
         bytes: usize,
     },
     /// Which epoch committed a nonce. See [`Evidence::Time`].
@@ -285,21 +303,29 @@ impl Claim<'_> {
 pub struct Bundle<'a> {
     rest: &'a [u8],
     anchor: Option<Anchor>,
+    /// Those of a frame of quotes that are yet to be read, and the bytes of each one's share in that frame.
+    entries: (Reader<'a>, usize),
 }
 
 impl<'a> Bundle<'a> {
     /// Reads nothing yet.
     pub fn new(bytes: &'a [u8]) -> Self {
-        Self { rest: bytes, anchor: None }
+        Self { rest: bytes, anchor: None, entries: (Reader::new(&[]), 0) }
     }
 
     fn read(&mut self) -> Result<Option<Claim<'a>>, Malformed> {
         let unread = self.rest.len();
-        while !self.rest.is_empty() {
+        while self.entries.0.is_empty() && !self.rest.is_empty() {
             let (frame, bytes) = split_frame(self.rest, MAX_FRAME_BYTES)?.ok_or(Malformed("cut short"))?;
             self.rest = &self.rest[bytes..];
             match Evidence::decode(frame)? {
-                Evidence::Anchor(anchor) => self.anchor = Some(anchor),
+                Evidence::Anchor(anchor) => {
+                    if let Anchor::Quoted(quoted) = &anchor {
+                        let share = (unread - self.rest.len()) / quoted.count.max(1);
+                        self.entries = (Reader::new(&frame[1..][quoted.entries.clone()]), share);
+                    }
+                    self.anchor = Some(anchor);
+                }
                 Evidence::Delegation(delegation) => return Ok(Some(Claim::Delegation(delegation))),
                 Evidence::Standing(signed) => return Ok(Some(Claim::Standing(signed))),
                 Evidence::Time { spread, proof } => return Ok(Some(Claim::Time { spread, proof })),
@@ -309,7 +335,14 @@ impl<'a> Bundle<'a> {
                 }
             }
         }
-        Ok(None)
+        let Some(anchor) = self.anchor.as_ref().filter(|_| !self.entries.0.is_empty()) else {
+            return Ok(None);
+        };
+        let (Entry { id, epochs, by_movers, tail }, to) =
+            (Entry::read(&mut self.entries.0)?, anchor.epoch().next());
+        let method = if by_movers { Method::Movers } else { Method::Quotes };
+        let update = Update { id, method, from: Epoch(to.0 - epochs), to, proof: tail };
+        Ok(Some(Claim::Update { anchor: anchor.clone(), update, bytes: self.entries.1 }))
     }
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use crate::proof::quote::Short;
-use crate::proof::quoted::SignedStatement;
+use crate::proof::quoted::{SignedStatement, Statement};
 use crate::{
     Delegation, Digest, Epoch, Feed, Head, PublicKey, Rejection, SignatureCache, SignedHead, SignedNode,
     Stint, TableCache,
@@ -48,6 +48,8 @@ pub struct Keyring {
     pub(crate) tables: Option<Arc<TableCache>>,
     /// The last head that verified, since the updates of many queries bear the same.
     last: Option<SignedHead>,
+    /// The same for a statement, with its stint and its root.
+    last_statement: Option<(SignedStatement, Stint, Option<Short>)>,
 }
 
 impl Keyring {
@@ -61,6 +63,7 @@ impl Keyring {
             cache: None,
             tables: None,
             last: None,
+            last_statement: None,
         }
     }
 
@@ -154,14 +157,17 @@ impl Keyring {
         stint: &Stint,
         root: Option<&Short>,
     ) -> Result<(), Rejection> {
-        let SignedStatement { statement, signature } = signed;
-        self.check_granted(
-            statement.serial,
-            statement.epoch,
-            &statement.message(&self.feed, stint, root),
-            *signature,
-        )?;
-        self.lowest_serial = statement.serial;
+        let SignedStatement { statement: statement @ Statement { serial, epoch, .. }, signature } = signed;
+        self.grant(*serial, *epoch)?;
+        if self
+            .last_statement
+            .as_ref()
+            .is_none_or(|it| (&it.0, &it.1, it.2.as_ref()) != (signed, stint, root))
+        {
+            self.check_granted(*serial, *epoch, &statement.message(&self.feed, stint, root), *signature)?;
+            (self.lowest_serial, self.last_statement) =
+                (*serial, Some((signed.clone(), *stint, root.copied())));
+        }
         Ok(())
     }
 

@@ -121,7 +121,10 @@ impl Recorder {
             Evidence::Delegation(delegation).encode(&mut self.out);
         }
         if self.anchor.replace(anchor.clone()).as_ref() != Some(anchor) {
-            anchor.encode(&mut self.out);
+            match anchor {
+                Anchor::Quoted(frame) => frame.put_whole(&mut self.out),
+                _ => anchor.encode(&mut self.out),
+            }
         }
         Evidence::Update(update).encode(&mut self.out);
     }

@@ -1,7 +1,8 @@
 //! Takes the signs of a lapse out of genuine evidence.
 
 use tickproof_core::codec::{Encoded, Reader};
-use tickproof_core::evidence::{Anchor, Evidence, SharedPaths, split_frame};
+use tickproof_core::evidence::{Anchor, Evidence, SharedPaths, put_frame, split_frame};
+use tickproof_core::proof::quoted::{QUOTED, SignedStatement};
 use tickproof_core::{Epoch, Pace, SignedHead, Standing};
 
 /// The `evidence` with every signature that says that the sources are behind changed to say that they have always kept up, or
@@ -27,6 +28,13 @@ pub(crate) fn hide_lapses(mut evidence: &[u8], says_kept_up: bool) -> Option<Vec
                 let mut signed = SignedHead::decode(paths).ok()?;
                 hide(&mut signed.head.standing);
                 SharedPaths::put(&signed, paths.rest(), &mut out);
+                continue;
+            }
+            Evidence::Anchor(Anchor::Quoted(_)) => {
+                let rest = &mut Reader::new(&frame[1..]);
+                let mut signed = SignedStatement::decode(rest).ok()?;
+                hide(&mut signed.statement.standing);
+                put_frame(&mut out, QUOTED, |out| out.extend([&signed.to_bytes(), rest.rest()].concat()));
                 continue;
             }
             Evidence::Delegation(_) | Evidence::Update(_) => {}

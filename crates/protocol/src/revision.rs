@@ -24,7 +24,7 @@ impl Revision {
     /// Adds updates by quotes and movers.
     pub const QUOTES: Self = Self(4);
     /// That of this release.
-    pub const NEWEST: Self = Self::SOURCES;
+    pub const NEWEST: Self = Self::QUOTES;
 
     /// The number and the flag that stand for it and `counter` in a Want.
     pub(crate) fn pack(self, counter: u32) -> (u32, bool) {

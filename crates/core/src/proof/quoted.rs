@@ -15,6 +15,8 @@ use crate::{Epoch, Feed, Qty, Standing, Stint, Tag};
 
 /// The kind of the frame.
 pub const QUOTED: u8 = 14;
+/// The most quotes in one, which bounds the memory that a false frame can take.
+pub const MAX_QUOTES: usize = 1 << 15;
 
 /// What the exchange says of one edge. It signs three of these: with the salt, with the movers, and with both.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -23,8 +25,9 @@ pub struct Statement {
     pub epoch: Epoch,
     /// As in that epoch's head.
     pub serial: u32,
-    /// [That](Stint::resumed) of the stint, all of which is signed. A subscriber holds the rest.
-    pub resumed: Epoch,
+    /// The [first](Stint::first) epoch of the stint, and where it [resumed](Stint::resumed). All of the stint is signed, and
+    /// a subscriber works out the rest from its own.
+    pub stint: [Epoch; 2],
     /// The edge of the feed's newest notice of amendments, or 0.
     pub amended_at: u64,
     /// As in that epoch's head.
@@ -74,7 +77,9 @@ impl Encoded for Statement {
         let flags = has.iter().rfold(0, |flags, has| flags << 1 | u64::from(*has));
         self.epoch.encode(out);
         out.put_varint(u64::from(self.serial) << has.len() | flags);
-        self.resumed.encode(out);
+        let [first, resumed] = self.stint;
+        first.encode(out);
+        out.put_varint(resumed.0.wrapping_sub(first.0));
         out.extend(self.salt.iter().flat_map(|salt| salt.0));
         self.movers.iter().for_each(|movers| movers.encode(out));
         self.standing.inspect(|standing| standing.put(self.epoch, out));
@@ -85,14 +90,15 @@ impl Encoded for Statement {
 
     fn decode(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
         const WRONG: Malformed = Malformed("integer out of range");
-        let (epoch, code, resumed) = (Epoch::decode(reader)?, reader.varint()?, Epoch::decode(reader)?);
+        let (epoch, code, first) = (Epoch::decode(reader)?, reader.varint()?, Epoch::decode(reader)?);
+        let stint = [first, Epoch(first.0 + Epoch::decode(reader)?.0)];
         let has = |bit: u8| code >> bit & 1 == 1;
         let salt = has(0).then(|| reader.array().map(Salt)).transpose()?;
         let movers = has(1).then(|| Movers::decode(reader)).transpose()?;
         let standing = has(2).then(|| Standing::read(epoch, reader)).transpose()?;
         let amended_at = if has(3) { epoch.0.checked_sub(reader.varint()?).ok_or(WRONG)? + 1 } else { 0 };
         let serial = u32::try_from(code >> 4).map_err(|_| WRONG)?;
-        Ok(Self { epoch, serial, resumed, amended_at, standing, salt, movers })
+        Ok(Self { epoch, serial, stint, amended_at, standing, salt, movers })
     }
 }
 

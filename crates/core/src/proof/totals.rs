@@ -2,7 +2,7 @@
 
 use super::stats::{Scale, Stats, Sums};
 use crate::Price;
-use crate::codec::{Malformed, Reader};
+use crate::codec::{Malformed, Put, Reader};
 
 /// The last of the columns that a change covers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -46,6 +46,25 @@ impl Totals {
             }
             Depth::Close => put(&self.close.0.to_le_bytes()),
             Depth::Turnover => put(&self.sums.turnover.to_le_bytes()),
+        }
+    }
+
+    /// Appends what turns the earlier totals `old` into these, up to the column `depth`.
+    #[inline]
+    pub fn put_change(&self, old: &Self, depth: Depth, out: &mut Vec<u8>) {
+        let (added, rescaled) = (self.sums.minus(&old.sums), self.scale != old.scale);
+        out.put_varint(added.count << 1 | u64::from(rescaled));
+        if added.count == 0 {
+            return;
+        }
+        out.extend(rescaled.then_some(self.scale.0));
+        added.put_volume(self.scale, out);
+        if depth >= Depth::Close {
+            let unit = self.scale.price_unit();
+            out.put_signed((self.close.0 / unit).wrapping_sub(old.close.0 / unit));
+        }
+        if depth == Depth::Turnover {
+            added.put_turnover(self.scale, self.close, out);
         }
     }
 

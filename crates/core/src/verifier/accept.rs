@@ -100,6 +100,9 @@ impl Verifier {
         } else if anchor.head().is_some_and(|signed| signed.head.format == Format::One) {
             return Err(Rejection::Shape("its head is from before the feed's upgrade"));
         }
+        if let Anchor::Quoted(frame) = anchor {
+            frame.restore(|id| self.queries.get(QueryId(id))?.series.as_ref()?.subscription());
+        }
         let slot = self.queries.get_mut(query).expect("it has progress");
         let series = slot.series.as_mut().expect("it has progress");
         let (mut answers, symbols) = match series.accept(&mut self.keyring, anchor, update) {

@@ -51,7 +51,10 @@ impl Verifier {
         let may_part =
             !may_cross && update.method == Method::Held && stamped.any(|stint| subscription.precedes(&stint));
         let before = subscription.cursor();
-        if may_cross || may_part {
+        // Only the directory shows which stints lie between.
+        let is_other_stint =
+            matches!(anchor, Anchor::Quoted(frame) if subscription.is_beside(&frame.signed().statement));
+        if may_cross || may_part || is_other_stint {
             // Nor can its signature be checked, so the relay gets one more try.
             subscription.ask_whole();
         }

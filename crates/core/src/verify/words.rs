@@ -17,6 +17,11 @@ pub(crate) struct Words {
 }
 
 impl Words {
+    /// For an update that needs none.
+    pub fn of_signature(standing: Standing) -> Self {
+        Self { standing, words: Vec::new() }
+    }
+
     /// Takes them from the start of an update whose place has been checked, and returns the rest of its proof.
     pub fn read<'a>(
         query: (&Plan, &Schedule),

@@ -4,10 +4,12 @@
 //! [`Rejection::OtherHistory`] and [`Rejection::Disturbed`] may change the cursor.
 
 mod aggregate;
+mod held;
 mod history;
 mod netted;
 mod patch;
 mod pieces;
+mod slide;
 mod table;
 mod table_cache;
 mod trades;
@@ -17,23 +19,19 @@ use std::sync::Arc;
 pub use history::{HistoryMark, Rewrite};
 pub use table_cache::TableCache;
 
+use self::held::Held;
 use self::history::History;
-use crate::advance::Advance;
-use crate::answer::{Answer, Content, Groups, Rows};
-use crate::codec::{Encoded, Reader};
+use crate::answer::Answer;
 use crate::evidence::{Anchor, Method, Update};
 use crate::periods::Periods;
-use crate::proof::ahead::Form;
-use crate::proof::lane::{BY_BOARD, RESTATES};
 use crate::proof::plan::Plan;
 use crate::proof::schedule::Schedule;
-use crate::proof::stretch::{ON_STRETCH, Stretch};
 use crate::query::{MAX_NAMED_LANES, Projection};
 use crate::stint::Branch;
-use crate::verify::{HeldLogs, Lanes, Notice, Root, Walk, Words, open_lanes};
+use crate::verify::{HeldLogs, Root, Words};
 use crate::{
-    Column, Cursor, Delegation, Epoch, Feed, Fetch, Format, Keyring, Query, QueryError, Rejection, Restated,
-    Stint, Symbol, Timeline, Timetable, VerifiedHead, format1,
+    Column, Cursor, Delegation, Epoch, Feed, Fetch, Format, Keyring, Query, QueryError, Rejection, Stint,
+    Symbol, Timeline, Timetable, VerifiedHead, format1,
 };
 
 /// One query's verified state.
@@ -56,8 +54,8 @@ pub struct Subscription {
     known: u64,
     /// That of the first update, which all later ones must have.
     format: Option<Format>,
-    /// The lanes as they were at `known`, if the last update was signed for just that edge.
-    held: Option<Lanes>,
+    /// What it holds of its lanes as they were at `known`.
+    held: Held,
     /// What pieces have brought of its logs of amendments.
     logs: Option<Box<HeldLogs>>,
     never_traded: Box<[Symbol]>,
@@ -113,7 +111,7 @@ impl Subscription {
             timetable,
             known,
             format: None,
-            held: None,
+            held: Held::Nothing,
             logs: None,
             never_traded: [].into(),
             window,
@@ -207,7 +205,8 @@ impl Subscription {
         self.schedule = self.plan.schedule(first);
         let start = self.periods.as_mut().map(|periods| periods.begin(&self.schedule));
         self.known = start.unwrap_or(self.schedule.start_of(self.schedule.first));
-        (self.window, self.held, self.by_board, self.logs) = (Window::new(&self.plan), None, None, None);
+        (self.window, self.held, self.by_board, self.logs) =
+            (Window::new(&self.plan), Held::Nothing, None, None);
     }
 
     /// Asks for an update that states its lanes or tables in full. Only that tells another history from a lie.
@@ -251,15 +250,20 @@ impl Subscription {
         let cursor = if is_whole { self.schedule.cursor(self.known, false) } else { self.holdings() };
         let ours = self.unshown.as_ref().and(self.history.stint());
         let stretch = self.logs.as_ref().map(|logs| logs.stretch);
-        Cursor { stints_since: ours.map(|ours| ours.resumed()), by_board: self.by_board, stretch, ..cursor }
+        let by_board = self.by_board.or(cursor.by_board);
+        Cursor { stints_since: ours.map(|ours| ours.resumed()), by_board, stretch, ..cursor }
     }
 
     fn holdings(&self) -> Cursor {
         if matches!(self.window, Window::Table(_)) {
             return Cursor { siblings: Cursor::RENEWABLE, ..self.schedule.cursor(self.known, true) };
         }
-        let siblings = self.held.as_ref().map_or(0, |held| held.siblings.len() as u32);
-        Cursor { siblings, ..self.schedule.cursor(self.known, self.held.is_some()) }
+        let bare = self.schedule.cursor(self.known, false);
+        match &self.held {
+            Held::Nothing => bare,
+            Held::Leaves(leaves) => Cursor { held: true, siblings: leaves.siblings.len() as u32, ..bare },
+            Held::Quotes(..) | Held::Drifts(..) => bare.quoted(),
+        }
     }
 
     /// The epoch of the next result.
@@ -305,7 +309,8 @@ impl Subscription {
         self.advance(*head.feed(), &mut Root::Head(head.head()), update, None)
     }
 
-    /// The same against any anchor, whose signature `keyring` checks.
+    /// The same against any anchor, whose signature `keyring` checks. Quotes of several queries must have been
+    /// [restored](crate::evidence::Quoted::restore).
     pub fn accept(
         &mut self,
         keyring: &mut Keyring,
@@ -323,6 +328,7 @@ impl Subscription {
                 update,
                 None,
             ),
+            Anchor::Quoted(frame) => self.slide_quoted(keyring, frame, update),
             Anchor::Node(node) => self.advance(*keyring.feed(), &mut Root::Node(node, keyring), update, None),
         }
     }
@@ -378,205 +384,19 @@ impl Subscription {
         answers
     }
 
-    fn slide(
-        &mut self,
-        signed_for: Feed,
-        root: &mut Root<'_>,
-        update: &Update<'_>,
-        tables: Option<&TableCache>,
-        admit: impl FnOnce(Stint) -> Result<(), Rejection>,
-    ) -> Result<Vec<Answer>, Rejection> {
-        let format = root.head().map_or(Format::Two, |head| head.format);
-        if signed_for != self.feed {
-            return Err(Rejection::BadSignature);
-        } else if self.format.is_some_and(|ours| ours != format)
-            || format == Format::One && !self.plan.suits_format_one()
-        {
-            return Err(Rejection::Shape("its head has another format"));
-        }
-        self.check_place(root, update)?;
-        let board = self.board.as_deref().filter(|_| update.proof.first() == Some(&BY_BOARD));
-        let by_board = self.board.is_some().then_some(board.is_some());
-        // A relay may have expected an update of its own to bring the subscriber here, where another's did.
-        if update.method == Method::Held && !self.holdings().held && format == Format::Two
-            || self.by_board.or(by_board) != by_board
-        {
-            return Err(Rejection::OutOfPlace { expected: Epoch(self.known), got: update.from });
-        } else if board.is_some() && update.method == Method::Trees && !update.is_piece() {
-            return Err(Rejection::Shape("the method is another query's"));
-        }
-        if root.head().is_some() {
-            self.history.check_timeline(root.serial())?;
-        }
-        let Update { method, proof, from: Epoch(from), to: Epoch(to), .. } = *update;
-        let Self {
-            feed, plan, schedule, periods, columns, held, logs, never_traded, window, history, ..
-        } = self;
-        let (plan, proof) = board.map_or((&*plan, proof), |(board, _)| (board, &proof[1..]));
-        let on_stretch = proof.strip_prefix(&ON_STRETCH);
-        let (builds, mut reader) = (on_stretch.is_some(), Reader::new(on_stretch.unwrap_or(proof)));
-        if builds && Some(Stretch::decode(&mut reader)?) != logs.as_ref().map(|logs| logs.stretch) {
-            return Err(Rejection::OutOfPlace { expected: update.from, got: update.from });
-        } else if update.is_piece() {
-            HeldLogs::take_piece(logs, builds, (plan, *schedule, from), root, reader.rest())?;
-            self.by_board = by_board;
-            return Ok(Vec::new());
-        }
-        let (held_logs, proof, mut stint) = (logs.as_deref().filter(|_| builds), reader.rest(), None);
-        if held_logs.is_some_and(|logs| to > logs.stretch.until) {
-            return Err(Rejection::Shape("it ends after the amendments that are held"));
-        }
-        let starts = periods.as_mut().map_or(&[][..], |periods| periods.between(schedule, from, to));
-        // Other zone rules may have chosen the last result, so its end counts, unless the place was moved away from it.
-        let before_first = self.timetable.as_ref().filter(|_| to == schedule.first).map(|timetable| {
-            let is_neighbour =
-                |last| timetable.fits_some_rules(last) && !timetable.is_gap(last, Epoch(to - 1));
-            let own = history.last_end().filter(|end| *end < to && is_neighbour(Epoch(end - 1)));
-            own.unwrap_or_else(|| to.saturating_sub(timetable.last_step(Epoch(to - 1))))
-        });
-        let mut advance = Advance {
-            told: before_first.unwrap_or(schedule.next_end(from).saturating_sub(schedule.step)),
-            feed,
-            plan,
-            format,
-            schedule: *schedule,
-            starts,
-            from,
-            to,
-            proof,
-            held_logs,
-            form: Form::default(),
-            naming: Default::default(),
-        };
-        let old_head = root.head().filter(|_| format == Format::One);
-        let rows = |mut groups: Groups, mut restated: Vec<Restated>| {
-            if let Some((_, prefix)) = board {
-                groups.keep_prefixed(prefix);
-                restated.retain(|interval| interval.symbol.starts_with(&**prefix));
-            }
-            Content::Rows(
-                Rows::new(columns.clone(), groups).telling(restated).project(self.projection.as_ref()),
-            )
-        };
-
-        let contents = match (&mut *window, method, old_head) {
-            (Window::Aggregate(_) | Window::Format1Table(_), Method::Table, Some(head))
-                if plan.uses_table() && plan.columns == 1 =>
-            {
-                let mut table =
-                    if let Window::Format1Table(table) = window { table.clone() } else { Box::default() };
-                let groups = table.apply(head, &advance)?;
-                *window = Window::Format1Table(table);
-                vec![rows(groups, Vec::new())]
-            }
-            // Tables prove the window anew if it began on lanes, or if its relay no longer has the window before.
-            (Window::Aggregate(_) | Window::Table(_), Method::Table, None) if plan.uses_table() => {
-                advance = advance.anew();
-                let mut table = Arc::new(match window {
-                    Window::Table(table) if plan.grows => table.reopened(),
-                    _ => table::TableWindow::new(
-                        advance.from..advance.schedule.first,
-                        advance.schedule.first > schedule.first,
-                    ),
-                });
-                let groups = table_cache::apply(tables, &mut table, &advance, root, admit)?;
-                stint = Some(table.stint);
-                let contents =
-                    Vec::from_iter(groups.map(|groups| rows(groups, table.patch.restated.clone())));
-                *window = Window::Table(table);
-                contents
-            }
-            (Window::Table(table), Method::Held, None) => {
-                let groups = table_cache::apply(tables, table, &advance, root, admit)?;
-                stint = Some(table.stint);
-                Vec::from_iter(groups.map(|groups| rows(groups, table.patch.restated.clone())))
-            }
-            (Window::Trades(_) | Window::Aggregate(_), Method::Trees | Method::Held, _)
-                if !plan.needs_table() =>
-            {
-                let (mut reader, usual) = (advance.reader(), advance);
-                let is_long = advance.renewal().is_some_and(|last| to > last);
-                // A window that grows would be proven only from the cursor on.
-                let restates = !is_long && plan.has_holes() && !plan.grows && reader.skip(RESTATES);
-                let renews = is_long || restates;
-                if renews {
-                    advance = advance.renewed()?;
-                } else if plan.may_go_ahead() && from >= schedule.first && old_head.is_none() {
-                    advance.form = Form::read(&mut reader);
-                }
-                let (pass, none) = (advance.entering(), Lanes::default());
-                let before = held.as_ref().filter(|_| method == Method::Held && !renews);
-                let (lanes, findings) =
-                    Walk::proven(pass, root.most_lanes(pass.scope), &mut reader, |walk| match old_head {
-                        Some(head) => format1::open_lanes(walk, head, method, before),
-                        None => {
-                            walk.held_logs = held_logs;
-                            open_lanes(walk, root, before.unwrap_or(&none))
-                        }
-                    })?;
-                advance.naming = lanes.naming();
-                // `Plan::max_results` allows for only as many rows of a prefix as a query may name.
-                if plan.is_prefix && lanes.lanes.len() > 2 * MAX_NAMED_LANES && advance.ends().count() > 1 {
-                    return Err(Rejection::Shape("it covers too many epochs"));
-                }
-                // Only now has the signature of a node been checked.
-                history.check_timeline(root.serial())?;
-                // A query that allows no symbol has the same results in every history.
-                if old_head.is_none() && !lanes.lanes.is_empty() {
-                    admit(*stint.insert(root.stint(&lanes.siblings)))?;
-                }
-                let notices = Notice::among(&findings, &plan.filter)?;
-                if restates && !netted::is_disturbed(&usual, &notices) {
-                    return Err(Rejection::Shape("no amendment disturbs the result that it proves anew"));
-                }
-                let contents = if let Window::Trades(window) = window {
-                    reader.finish()?;
-                    window.apply(&advance, &notices, findings)?.into_iter().map(Content::Trades).collect()
-                } else {
-                    let mut renewed = aggregate::AggregateWindow::default();
-                    let aggregate = match window {
-                        Window::Aggregate(aggregate) if !renews => aggregate,
-                        _ => &mut renewed,
-                    };
-                    let results = aggregate.apply(&advance, &notices, findings, reader)?;
-                    if renews {
-                        *window = Window::Aggregate(renewed);
-                    }
-                    results
-                        .into_iter()
-                        .map(|(groups, restated)| rows(Groups::Listed(groups, advance.naming), restated))
-                        .collect()
-                };
-                if to == schedule.first && !plan.is_prefix {
-                    *never_traded = lanes.never_traded(plan.symbols.as_deref().unwrap_or_default());
-                }
-                *held = Some(lanes).filter(|_| to == root.epoch().0 + 1 && pass.keeps_lanes());
-                contents
-            }
-            _ => return Err(Rejection::Shape("the method is another query's")),
-        };
-        history.follow(root.serial(), stint);
-        let answers = history.answers(&advance, contents);
-        (self.schedule, self.known, self.format) = (advance.schedule, to, Some(format));
-        (self.asks_whole, self.unshown, self.by_board) = (false, None, by_board);
-        self.logs.take_if(|logs| !logs.stretch.serves(&self.schedule, to));
-        Ok(answers)
-    }
-
     /// See [`Fetch`].
     #[inline]
     pub(crate) fn fetch_ahead<F: Fetch>(&self, depth: u8) {
         let names = self.plan.symbols.as_deref().unwrap_or_default();
-        let Some(Lanes { lanes, siblings }) = &self.held else { return };
-        if depth == 0 {
+        if matches!(self.held, Held::Nothing) {
+            return;
+        } else if depth == 0 {
             F::all(names);
-            F::all(lanes);
-            F::all(siblings);
             F::all(&self.columns);
         } else {
-            let held = lanes.iter().flat_map(|lane| [&lane.name, &lane.next]);
-            held.chain(names).for_each(|name| F::all(name.as_bytes()));
+            names.iter().for_each(|name| F::all(name.as_bytes()));
         }
+        self.held.fetch_ahead::<F>(depth);
         match &self.window {
             Window::Trades(window) if depth == 0 => window.fetch_ahead::<F>(),
             Window::Aggregate(window) => window.fetch_ahead::<F>(depth),
@@ -585,8 +405,7 @@ impl Subscription {
     }
 
     fn check_place(&self, root: &Root<'_>, update: &Update<'_>) -> Result<(), Rejection> {
-        let (from, to, Schedule { first, step, .. }) = (update.from.0, update.to.0, self.schedule);
-        let results = self.plan.max_results(root.head().map_or(u32::MAX, |head| head.lanes));
+        let (from, to, first) = (update.from.0, update.to.0, self.schedule.first);
         if from != self.known {
             Err(Rejection::OutOfPlace { expected: Epoch(self.known), got: update.from })
         } else if to < from
@@ -598,10 +417,15 @@ impl Subscription {
         } else if to.max(first).max(self.plan.as_of) > root.epoch().0 + 1 {
             // Also for a piece of the first window: a head from before its end may lack nodes that are to be held.
             Err(Rejection::Shape("its head is too old"))
-        } else if to > if from < first { first } else { from + step * results } {
-            Err(Rejection::Shape("it covers too many epochs"))
         } else {
-            Ok(())
+            self.check_reach(root.head().map_or(u32::MAX, |head| head.lanes), update)
         }
+    }
+
+    /// Fails if an update goes further than one may, in a feed with so many `lanes`.
+    fn check_reach(&self, lanes: u32, update: &Update<'_>) -> Result<(), Rejection> {
+        let (from, Schedule { first, step, .. }) = (update.from.0, self.schedule);
+        let last = if from < first { first } else { from + step * self.plan.max_results(lanes) };
+        if update.to.0 <= last { Ok(()) } else { Err(Rejection::Shape("it covers too many epochs")) }
     }
 }

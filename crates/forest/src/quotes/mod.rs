@@ -105,7 +105,7 @@ impl Unsalted {
         let statement = Statement {
             epoch: head.head.epoch,
             serial: head.head.serial,
-            resumed: self.stint.resumed(),
+            stint: [self.stint.first(), self.stint.resumed()],
             amended_at: self.sheet.logs.edge,
             standing: head.head.standing,
             salt: Some(salt),

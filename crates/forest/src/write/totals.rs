@@ -4,24 +4,10 @@ use tickproof_core::codec::Put;
 use tickproof_core::proof::table::IDLE_RUN;
 use tickproof_core::proof::totals::{Depth, Totals};
 
-use super::stats::put_steps;
-
 /// Appends what turns the earlier totals `old` into `new`. It is a zero byte if nothing has traded.
 #[inline]
 pub fn put_change(new: &Totals, old: &Totals, depth: Depth, out: &mut Vec<u8>) {
-    let (added, rescaled) = (new.sums.minus(&old.sums), new.scale != old.scale);
-    out.put_varint(added.count << 1 | u64::from(rescaled));
-    if added.count == 0 {
-        return;
-    }
-    out.extend(rescaled.then_some(new.scale.0));
-    added.put_volume(new.scale, out);
-    if depth >= Depth::Close {
-        put_steps(new.close, old.close, new.scale.price_unit(), out);
-    }
-    if depth == Depth::Turnover {
-        added.put_turnover(new.scale, new.close, out);
-    }
+    new.put_change(old, depth, out);
 }
 
 /// Appends what turns the rows `old` into the later rows `new`.

@@ -265,6 +265,8 @@ impl Replay {
         let (trust, serial) = (Arc::make_mut(&mut self.trust), anchor.serial());
         if let Some(signed) = anchor.head() {
             trust.keyring.verify(signed)?;
+        } else if let Anchor::Quoted(frame) = &anchor {
+            frame.check_whole()?;
         }
         self.retired = self.retired.or((serial < self.lowest_serial).then_some(serial));
         trust.keyring.retire(serial);

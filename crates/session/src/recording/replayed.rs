@@ -190,6 +190,10 @@ impl Replayed {
                 };
                 let answers = self.accept(keyring, anchor, &update, branches)?;
                 let stint = answers.last().map_or(self.stint(), |last| last.mark().stint());
+                // Quotes pass into the next stint with no stamp, and perhaps with no result.
+                if let (Anchor::Quoted(_), Some(stint)) = (&*anchor, stint) {
+                    branches.note_stint(stint);
+                }
                 // The proof of a query that allows no symbol shows no stint, and holds in every history.
                 if let Some((head, stint)) = anchor.head().map(|signed| &signed.head).zip(stint) {
                     let (timeline, digest) = (Timeline::of(head.serial), head.digest(keyring.feed()));
