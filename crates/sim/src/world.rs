@@ -53,7 +53,7 @@ impl World {
             let region = format!("region-{}", net.lines[relay].region()).parse().ok();
             (Line::address(relay).to_string(), Site { region, ..Site::default() })
         };
-        let sites = (0..relays).filter(|_| matches!(paths, Paths::Regions | Paths::Wide)).map(site).collect();
+        let sites = (0..relays).filter(|_| paths == Paths::Regions).map(site).collect();
         let options = Options {
             keyring: Keyring::new(exchange.feed, 0).sharing(Arc::new(SignatureCache::default())),
             relays: Self::listed(0..relays).with_sites(&sites),
