@@ -66,10 +66,17 @@ const QUIET_RETRIES: u64 = 20;
 
 /// Sequences whenever this node leads, and otherwise keeps the reason in [`Shared::door`].
 pub(crate) async fn run(shared: &Shared) {
-    let stops = &Stops::new(shared.feed);
-    let (mut leader, mut retries) = (shared.consensus.leader(), 0);
+    let stops = Stops::new(shared.feed, shared.dialer.host.clone());
+    tokio::join!(stops.keep_watch(), sequence(shared, &stops));
+}
+
+async fn sequence(shared: &Shared, stops: &Stops) {
+    let (mut leader, mut retries, mut last) = (shared.consensus.leader(), 0, None);
     loop {
         let known = *leader.borrow_and_update();
+        if std::mem::replace(&mut last, known) != known {
+            stops.note_election();
+        }
         let reason = match known {
             Some(id) if id == shared.id => tokio::select! {
                 biased;
