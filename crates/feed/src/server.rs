@@ -87,8 +87,12 @@ impl Server {
         history.handle().spawn(scrub::run(node.clone()));
         history.handle().spawn(scrub::retry(node.clone()));
         let own_calls = history_gives_way.then(|| Background::start("feed-own-calls")).transpose()?;
-        let door =
-            Door::new(node.clone(), live.handle(), history.handle(), own_calls.as_ref().unwrap_or(&history).handle());
+        let door = Door::new(
+            node.clone(),
+            live.handle(),
+            history.handle(),
+            own_calls.as_ref().unwrap_or(&history).handle(),
+        );
         Ok(Self { door, node, live, history, _own_calls: own_calls })
     }
 

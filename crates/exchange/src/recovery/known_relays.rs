@@ -83,8 +83,14 @@ impl KnownRelays {
     /// The listed relays, the plan's and the operator's own, whether or not they are given up.
     pub(crate) fn all(&self) -> BTreeSet<String> {
         let planned = self.plan().into_iter().flat_map(|plan| plan.relays.clone());
-        let all =
-            self.named().all().into_iter().chain(self.witnesses()).chain(self.outlet.server.relays()).chain(planned).chain(self.upstreams.clone());
+        let all = self
+            .named()
+            .all()
+            .into_iter()
+            .chain(self.witnesses())
+            .chain(self.outlet.server.relays())
+            .chain(planned)
+            .chain(self.upstreams.clone());
         let mut seen = BTreeSet::new();
         all.filter(|relay| seen.insert(endpoint(relay).to_owned())).collect()
     }

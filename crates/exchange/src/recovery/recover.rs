@@ -287,10 +287,8 @@ impl Run<'_> {
 
     async fn start_timeline(&mut self, leader: &Answer, answers: &BTreeMap<NodeId, Answer>) -> Result<()> {
         let mut link = self.operator.link(&leader.address);
-        let fence = self
-            .operator
-            .fence(&leader.status.witnesses, &self.without, leader.status.key_serial)
-            .await?;
+        let fence =
+            self.operator.fence(&leader.status.witnesses, &self.without, leader.status.key_serial).await?;
         // The log is still halted, so the fence is not for a timeline that this recovery has started.
         let opening: Opening = link.ask(&Order::BranchEpoch).await?;
         let closed = fence.close().await?;

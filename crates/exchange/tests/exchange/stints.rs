@@ -55,12 +55,18 @@ fn a_new_leader_begins_a_stint_with_the_first_epoch_that_it_closes() {
     stints(&cluster);
     let [leader, a, b] = cluster.roles();
     cluster.isolate(&[leader]);
-    let (feed, now_ns) = (cluster.feed_file().feed, tickproof_exchange::Host::wall_ns(&*cluster.machines[&a]));
+    let (feed, now_ns) =
+        (cluster.feed_file().feed, tickproof_exchange::Host::wall_ns(&*cluster.machines[&a]));
     let cut = feed.epoch_at(now_ns).unwrap();
-    eventually("the others sign", || [a, b].iter().find(|id| cluster.status(**id).next_epoch > cut.0 + 2).copied());
+    eventually("the others sign", || {
+        [a, b].iter().find(|id| cluster.status(**id).next_epoch > cut.0 + 2).copied()
+    });
     cluster.heal();
     let stints = stints(&cluster);
-    assert!(stints.iter().any(|it| it.first() <= cut.next() && cut.next() < it.resumed()), "{cut}: {stints:?}");
+    assert!(
+        stints.iter().any(|it| it.first() <= cut.next() && cut.next() < it.resumed()),
+        "{cut}: {stints:?}"
+    );
 }
 
 /// So does a machine that is restored with its memory.

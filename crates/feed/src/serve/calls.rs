@@ -76,8 +76,17 @@ pub(super) async fn serve(
     let is_own = caller.is_own() || is_here;
     let (class, (rank, share)) =
         (if is_own { Class::OwnHistory } else { Class::History }, gate.standing(caller));
-    let mut call =
-        Call { node, gate, caller, class, rank, is_paced: !caller.is_own(), share, socket, pace: Yielding::new() };
+    let mut call = Call {
+        node,
+        gate,
+        caller,
+        class,
+        rank,
+        is_paced: !caller.is_own(),
+        share,
+        socket,
+        pace: Yielding::new(),
+    };
     loop {
         let frame = wire::read_frame(&mut (&mut early).chain(&mut call.socket), wire::MAX_LIST_BYTES).await?;
         (call.rank, call.share) = gate.standing(caller);

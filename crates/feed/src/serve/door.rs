@@ -143,7 +143,8 @@ impl Door {
         } else {
             let (node, gate, socket) = (self.node.clone(), self.gate.clone(), socket.into_std()?);
             let thread = if caller.own_address().is_some() { &self.own_calls } else { &self.history };
-            let serve = async move { calls::serve(&node, &gate, &caller, early, TcpStream::from_std(socket)?).await };
+            let serve =
+                async move { calls::serve(&node, &gate, &caller, early, TcpStream::from_std(socket)?).await };
             thread.spawn(serve).abort_handle()
         };
         self.node.meters.refusals.add(share.connections.add(peer.ip(), task).into());

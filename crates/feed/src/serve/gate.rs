@@ -65,7 +65,9 @@ impl Caller {
 
     /// Its address, if it has the credentials of one of the operator's relays.
     pub fn own_address(&self) -> Option<&str> {
-        let Self::Certified(Certificate { holder: Holder::Operator, address, .. }) = self else { return None };
+        let Self::Certified(Certificate { holder: Holder::Operator, address, .. }) = self else {
+            return None;
+        };
         Some(address)
     }
 }
@@ -168,16 +170,24 @@ fn only_an_awaited_witness_is_read_for_away_from_the_historys_threads() {
 
     let (root, dir) = (RootKey::new(&[1; 32]), tempfile::tempdir().unwrap());
     let feed = Feed { id: Digest::default(), root_key: root.public(), genesis_ns: 0, epoch_ns: 1 };
-    let node = Arc::new(Node::new(&FeedFile::new(feed, Vec::new(), Vec::new()), dir.path(), crate::Limits::EXCHANGE, None));
+    let node = Arc::new(Node::new(
+        &FeedFile::new(feed, Vec::new(), Vec::new()),
+        dir.path(),
+        crate::Limits::EXCHANGE,
+        None,
+    ));
     let [own, history] = ["own", "history"].map(|name| Background::start(name).unwrap());
     let (gate, _entered) = (Gate::new(node.clone(), own.handle(), history.handle()), own.handle().enter());
     let reader = |address, holder| {
-        let caller = Caller::Certified(crate::Credentials::issue(&feed, &root, address, holder, 1).certificate);
+        let caller =
+            Caller::Certified(crate::Credentials::issue(&feed, &root, address, holder, 1).certificate);
         let (told, name) = std::sync::mpsc::channel();
-        gate.readers(&caller).spawn_blocking(move || told.send(std::thread::current().name().map(String::from)));
+        gate.readers(&caller)
+            .spawn_blocking(move || told.send(std::thread::current().name().map(String::from)));
         name.recv().unwrap().unwrap()
     };
     *node.awaited.lock() = vec!["a:1".into()];
-    let readers = [reader("a:1", Holder::Operator), reader("b:1", Holder::Operator), reader("a:1", Holder::Company)];
+    let readers =
+        [reader("a:1", Holder::Operator), reader("b:1", Holder::Operator), reader("a:1", Holder::Company)];
     assert_eq!(readers, ["own", "history", "history"]);
 }

@@ -322,7 +322,8 @@ fn so_do_empty_members_beside_one_that_is_restored_and_after_they_restart_withou
 #[ignore = "long"]
 fn a_witness_that_was_replaced_since_the_backup_is_neither_awaited_nor_counted_as_lost() {
     let mut cluster = Cluster::with_witnesses(3, 3);
-    let (backup, [replaced, lost]) = (cluster.dir.path().join("backup"), [2, 1].map(|at| cluster.witnesses[at].address.clone()));
+    let (backup, [replaced, lost]) =
+        (cluster.dir.path().join("backup"), [2, 1].map(|at| cluster.witnesses[at].address.clone()));
     cluster.runtime.block_on(cluster.operator().backup(&backup)).unwrap();
     cluster.add_witness(Some(&replaced));
     drop(cluster.witnesses.remove(2));
