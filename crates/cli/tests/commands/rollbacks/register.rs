@@ -288,8 +288,8 @@ fn the_leader_and_a_witness_that_are_rolled_back_together_lose_nothing() {
     scene.finish();
 }
 
-/// A folder whose register has a mark of a very high term, under the first key of this root.
-fn forged_register(network: &Network, root: &RootKey) -> tempfile::TempDir {
+/// A folder whose register has a mark of no log, with this ballot and under the first key of this root.
+fn forged_register(network: &Network, root: &RootKey, ballot: (u64, u64)) -> tempfile::TempDir {
     let (feed, listener, dir) = (
         Feed { root_key: root.public(), ..network.feed_file().feed },
         TcpListener::bind("127.0.0.1:0").unwrap(),
@@ -301,7 +301,7 @@ fn forged_register(network: &Network, root: &RootKey) -> tempfile::TempDir {
     let forger = Follower::start(Config { credentials, ..config }, |_| {}).unwrap();
     forger.listen(listener).unwrap();
     let change = Change { index: 1 << 40, hash: Digest::default(), replaces: None };
-    let offer = SignedOffer::new(&feed, &signer(&feed, root), (1 << 40, 0), Some(change));
+    let offer = SignedOffer::new(&feed, &signer(&feed, root), ballot, Some(change));
     block_on(Link::new(&feed, &address).call(Some(&offer))).unwrap();
     dir
 }
@@ -311,23 +311,27 @@ fn forged_register(network: &Network, root: &RootKey) -> tempfile::TempDir {
 #[should_panic(expected = "it has stopped the feed")]
 fn known_issue_a_witness_that_lies_with_a_retired_key_stops_nothing() {
     let network = Network::with(three_witnesses);
-    let dir = forged_register(&network, &root_key(&network));
     network.operate(&["keys", "rotate"]).succeeds();
+    let term = register(&network, WITNESSES[0]).term.unwrap();
+    let dir = forged_register(&network, &root_key(&network), (term.number, term.leader));
     network.kill(WITNESSES[1]).unwrap();
     fs::copy(dir.path().join("register"), network.node(WITNESSES[1]).data_dir.join("register")).unwrap();
     network.restart(WITNESSES[1]).unwrap();
     register(&network, WITNESSES[1]);
-    thread::sleep(2 * QUIET);
-    let before = next_epoch(&network);
-    thread::sleep(QUIET);
-    assert!(next_epoch(&network) > before, "it has stopped the feed");
+    let (later, mut has_stopped) = (next_epoch(&network) + 100, false);
+    wait_until("the feed goes on or stops", || {
+        let says = |it: &NodeStatus| it.waiting.as_ref().is_some_and(|why| why.contains("rolled back"));
+        has_stopped = statuses(&network).iter().any(says);
+        has_stopped || next_epoch(&network) > later
+    });
+    assert!(!has_stopped, "it has stopped the feed");
 }
 
 #[test]
 #[ignore = "long"]
 fn a_witness_that_shows_a_forged_mark_stops_nothing_and_counts_for_nothing() {
     let network = Network::with(three_witnesses);
-    let dir = forged_register(&network, &RootKey::new(&[9; 32]));
+    let dir = forged_register(&network, &RootKey::new(&[9; 32]), (1 << 40, 0));
     let mut scene = Scene::start(network.dir(), || network.watch(&[0], &[]));
     network.kill(WITNESSES[1]).unwrap();
     fs::copy(dir.path().join("register"), network.node(WITNESSES[1]).data_dir.join("register")).unwrap();
