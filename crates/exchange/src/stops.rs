@@ -122,4 +122,17 @@ mod tests {
         let answer = |age_s| answers(Duration::from_secs(age_s), 99, [(10, 100)]);
         assert_eq!([4, 0].map(answer), [[Some(99)], [Some(101)]]);
     }
+
+    /// See `journal/bugs/restored-memory-begins-no-stint.md`.
+    #[test]
+    #[should_panic(expected = "no stint begins")]
+    fn known_issue_a_node_whose_memory_is_rolled_back_by_half_a_second_notices_that() {
+        let (root_key, epoch_ns) = (RootKey::new(&[1; 32]).public(), 100_000_000);
+        let stops =
+            Stops::new(Feed { id: Digest::default(), root_key, genesis_ns: 0, epoch_ns }, Arc::new(RealHost));
+        let past = Instant::now() - Duration::from_secs(10);
+        *stops.seen.lock() =
+            Seen { present_since: past, ..Seen::starting_at(RealHost.wall_ns() - 5 * epoch_ns) };
+        assert!(stops.resumed(Epoch(10), Epoch(0), 15 * epoch_ns).is_some(), "no stint begins");
+    }
 }
