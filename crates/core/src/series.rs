@@ -66,6 +66,20 @@ impl Series {
         Ok(Self { subscription: Some(subscription), irregular, is_ambiguous: false })
     }
 
+    /// For a subscription whose results are one step apart for ever.
+    pub(crate) fn of(subscription: Subscription) -> Self {
+        Self { subscription: Some(subscription), irregular: None, is_ambiguous: false }
+    }
+
+    /// Its subscription, if that is such a one.
+    pub(crate) fn regular(&self) -> Option<&Subscription> {
+        self.subscription.as_ref().filter(|_| self.irregular.is_none())
+    }
+
+    pub(crate) fn into_regular(self) -> Option<Subscription> {
+        self.subscription.filter(|_| self.irregular.is_none())
+    }
+
     /// `None` after the last result.
     pub fn subscription(&self) -> Option<&Subscription> {
         self.subscription.as_ref()

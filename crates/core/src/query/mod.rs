@@ -96,6 +96,15 @@ impl Query {
         &text[..clause.filter(|_| self.on_change).unwrap_or(text.len())]
     }
 
+    /// What a relay is sent of a list of symbols, for only some of them.
+    pub(crate) fn narrowed(&self, symbols: &[Symbol]) -> Result<Self, QueryError> {
+        let text = self.sent_text();
+        let (before, conditions) =
+            text.split_at(lex::Token::after(text, lex::find(text, "WHERE")).place().end);
+        let quoted = Vec::from_iter(symbols.iter().map(|symbol| format!("'{}'", symbol.replace('\'', "''"))));
+        format!("{before} symbol IN ({}) AND {conditions}", quoted.join(",")).parse()
+    }
+
     /// The names of its results' columns, in order.
     pub fn names(&self) -> Vec<&str> {
         match &self.projection {

@@ -6,7 +6,7 @@ use super::Verifier;
 use super::clock::Nanos;
 use super::event::Event;
 use crate::evidence::{Anchor, Claim, Update};
-use crate::{Cursor, Epoch, Format, QueryId, Rejection, TimeProof};
+use crate::{Answer, Cursor, Epoch, Format, QueryId, Rejection, Symbol, TimeProof};
 
 /// What came of a claim that was not found to be false.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -101,8 +101,9 @@ impl Verifier {
             return Err(Rejection::Shape("its head is from before the feed's upgrade"));
         }
         if let Anchor::Quoted(frame) = anchor {
-            frame.restore(|id| self.queries.get(QueryId(id))?.series.as_ref()?.subscription());
+            frame.restore(|id| self.subscription_of(QueryId(id)));
         }
+        self.forget_ended(now);
         let slot = self.queries.get_mut(query).expect("it has progress");
         let series = slot.series.as_mut().expect("it has progress");
         let (mut answers, symbols) = match series.accept(&mut self.keyring, anchor, update) {
@@ -132,29 +133,51 @@ impl Verifier {
             let grant = self.keyring.grant(anchor.serial(), anchor.epoch()).expect("it has just verified");
             recorder.update(*grant, anchor, *update);
         }
+        slot.bytes = slot.bytes.saturating_add(bytes as u32);
         // They may have traded since an old head.
-        if !symbols.is_empty() && !matches!(anchor, Anchor::Vouched(_)) {
-            self.queue.push(Event::NeverTraded { query, symbols });
+        let symbols = if matches!(anchor, Anchor::Vouched(_)) { Vec::new() } else { symbols };
+        let mut told = Some((query, answers, symbols));
+        if let Some((_, answers, symbols)) = told.take_if(|_| query.is_part()) {
+            told = self
+                .take_part(query, answers, symbols)
+                .map(|(whole, first, symbols)| (whole, vec![first], symbols));
         }
         self.saw_standing(anchor.epoch(), anchor.standing(), now);
+        let results = told.as_ref().map_or(0, |(_, answers, _)| answers.len());
+        let moved = told.map(|(query, answers, symbols)| self.tell(query, answers, symbols, relay, now));
+        if has_left_board {
+            self.note_restart(query, None);
+        }
+        self.saw_signed(anchor.epoch(), now);
+        self.queries.set_timer(moved.unwrap_or(query), &self.clock, now);
+        Ok(Outcome::Advanced { results })
+    }
+
+    /// Queues what an update has given a query, and removes the query if that was its last result. Returns its id.
+    fn tell(
+        &mut self,
+        query: QueryId,
+        answers: Vec<Answer>,
+        symbols: Vec<Symbol>,
+        relay: &Arc<str>,
+        now: Nanos,
+    ) -> QueryId {
+        if !symbols.is_empty() {
+            self.queue.push(Event::NeverTraded { query, symbols });
+        }
         if self.standing_until().is_none() {
             self.tell_standing(query, now);
         }
-        let (slot, results) = (self.queries.get_mut(query).expect("it had progress"), answers.len());
+        let slot = self.queries.get_mut(query).expect("it had progress");
         answers.first().inspect(|first| slot.note_arrival(self.clock.age(first.epoch(), now), now));
-        slot.bytes = slot.bytes.saturating_add(bytes as u32);
         self.queue.push_results(answers.into_iter().map(|answer| {
             let bytes = std::mem::take(&mut slot.bytes);
             Event::Result { query, answer, fresh: false, relay: relay.clone(), bytes }
         }));
         if slot.progress().is_none() {
-            self.queries.remove(query);
-        } else if has_left_board {
-            self.note_restart(query, None);
+            self.queries.take(query);
         }
-        self.saw_signed(anchor.epoch(), now);
-        self.queries.set_timer(query, &self.clock, now);
-        Ok(Outcome::Advanced { results })
+        query
     }
 
     fn accept_time(&mut self, spread: u8, proof: &TimeProof, now: Nanos) -> Result<Outcome, Rejection> {

@@ -3,6 +3,7 @@
 mod accept;
 mod anew;
 mod clock;
+mod edits;
 mod event;
 mod histories;
 mod lapses;
@@ -17,6 +18,7 @@ use std::sync::Arc;
 
 pub use accept::Outcome;
 pub use clock::{Clock, FRESH_FOR, MS, NEVER, Nanos, SECOND, nanos};
+pub use edits::Regrouped;
 pub use event::{Event, Refusal};
 pub use lapses::STANDING_EVERY;
 pub use queries::Progress;
@@ -51,6 +53,8 @@ pub struct Verifier {
     resumed: Epoch,
     /// Once a signature has shown that the feed signs its sources' progress.
     standing: Option<Box<lapses::Heard>>,
+    /// While a list has just been ended, or is being edited.
+    edits: Option<Box<edits::Edits>>,
 }
 
 impl Verifier {
@@ -68,6 +72,7 @@ impl Verifier {
             confirms: false,
             resumed: Epoch(0),
             standing: None,
+            edits: None,
         }
     }
 
@@ -83,13 +88,16 @@ impl Verifier {
 
     /// Ends a query, and drops its events that have not been taken.
     pub fn unsubscribe(&mut self, query: QueryId) {
-        self.queries.remove(query);
+        let series = self.queries.take(query).and_then(|slot| slot.series);
+        self.keep_ended(query, series);
+        self.note_removal(query);
         self.queue.forget(query);
     }
 
     /// Ends a query that no relay will serve. [`Event::Ended`] follows its last result.
     pub fn end(&mut self, query: QueryId, mut reason: String) {
-        if self.queries.remove(query) {
+        if self.queries.take(query).is_some() {
+            self.note_removal(query);
             // Only a `QueryError` has such a line, and this release has found no mistake in the query.
             if reason.contains("\n  ") {
                 reason.insert_str(0, "the relays must be upgraded to read this query: ");

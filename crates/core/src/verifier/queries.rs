@@ -14,13 +14,23 @@ const STALE_PAST_STEP: Nanos = SECOND;
 /// How much older than a query's youngest result so far another must be, to show that the application falls behind.
 const FALLS_BEHIND: Nanos = SECOND;
 
-/// The ids from here on are those of checks.
-const FIRST_CHECK: u32 = 1 << 31;
+/// The application's ids are below this. On the wire, those that follow it stand for pings.
+const APPLICATION_IDS: u32 = 1 << 31;
+/// How many ids checks have, and parts. Both are brief, so their numbers may come round again.
+const HIDDEN_IDS: u32 = 1 << 29;
+const FIRST_CHECK: u32 = APPLICATION_IDS + HIDDEN_IDS;
+const FIRST_PART: u32 = FIRST_CHECK + HIDDEN_IDS;
 
 impl QueryId {
-    /// Whether it is one that [`Verifier::check_history`](super::Verifier::check_history) gives. Those come after all others.
+    /// Whether it is one that [`Verifier::check_history`](super::Verifier::check_history) gives, or any other that
+    /// is not the application's. Those come after all others.
     pub fn is_check(self) -> bool {
-        self.0 >= FIRST_CHECK
+        self.0 >= APPLICATION_IDS
+    }
+
+    /// Whether it is a [part](super::edits) of another. No event names those.
+    pub(super) fn is_part(self) -> bool {
+        self.0 >= FIRST_PART
     }
 }
 
@@ -152,7 +162,7 @@ pub(super) struct Queries {
     /// Each query whose last taken result was fresh, by when that is too old.
     lives: BTreeSet<(Nanos, QueryId)>,
     added: u32,
-    checks: u32,
+    hidden: u32,
 }
 
 impl Queries {
@@ -180,21 +190,24 @@ impl Queries {
     }
 
     pub fn take_number(&mut self) -> QueryId {
-        assert!(self.added < FIRST_CHECK, "no subscriber adds two billion queries");
+        assert!(self.added < APPLICATION_IDS, "no subscriber adds two billion queries");
         self.added += 1;
         QueryId(self.added - 1)
     }
 
-    /// Checks are brief, so their numbers may come round again.
     pub fn take_check_number(&mut self) -> QueryId {
-        self.checks = (self.checks + 1) % (FIRST_CHECK / 4);
-        QueryId(FIRST_CHECK + self.checks)
+        self.hidden = (self.hidden + 1) % HIDDEN_IDS;
+        QueryId(FIRST_CHECK + self.hidden)
     }
 
-    /// Returns whether there was such a query.
-    pub fn remove(&mut self, id: QueryId) -> bool {
+    pub fn take_part_number(&mut self) -> QueryId {
+        QueryId(self.take_check_number().0 - FIRST_CHECK + FIRST_PART)
+    }
+
+    /// Removes a query.
+    pub fn take(&mut self, id: QueryId) -> Option<Box<Slot>> {
         self.learn(id, Known::Neither);
-        self.slots.remove(&id).inspect(|slot| _ = self.timers.remove(&(slot.stale_at, id))).is_some()
+        self.slots.remove(&id).inspect(|slot| _ = self.timers.remove(&(slot.stale_at, id)))
     }
 
     pub fn get(&self, id: QueryId) -> Option<&Slot> {

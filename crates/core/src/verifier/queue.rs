@@ -23,6 +23,9 @@ pub(super) struct Queue {
 
 impl Queue {
     pub fn push(&mut self, event: Event) {
+        if event.query().is_some_and(QueryId::is_part) {
+            return;
+        }
         let newest = std::mem::take(&mut self.newest).min(self.events.len());
         let ahead_of = match (&event, self.events.back()) {
             (Event::Switched { to, .. }, Some(Event::Result { relay, .. })) if to == relay => newest,

@@ -4,6 +4,7 @@
 //! [`Rejection::OtherHistory`] and [`Rejection::Disturbed`] may change the cursor.
 
 mod aggregate;
+mod edit;
 mod held;
 mod history;
 mod netted;

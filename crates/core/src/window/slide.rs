@@ -177,6 +177,29 @@ impl Subscription {
         self.held.lane(index, self.plan.symbols.as_ref()?.get(index)?)
     }
 
+    /// Takes a first window that other subscriptions have verified, under the key and in the stint that are given.
+    pub(super) fn begin_with(
+        &mut self,
+        mut window: AggregateWindow,
+        restated: Vec<Restated>,
+        held: Held,
+        (serial, stint): (u32, Stint),
+    ) -> Option<Answer> {
+        let header = Header { format: Format::Two, by_board: None, is_on_stretch: false, proof: &[] };
+        let (from, to) = (Epoch(self.known), Epoch(self.schedule.first));
+        let update = Update { id: 0, method: Method::Trees, from, to, proof: &[] };
+        let answers = self.check_and_commit(header, &update, serial, |slide| {
+            let groups = window.rows(slide.advance.plan, held.naming(), slide.advance.start_of(to.0));
+            *slide.window = Window::Aggregate(window);
+            Ok(Checked {
+                contents: vec![slide.rows(Groups::Listed(groups, held.naming()), restated)],
+                stint: Some(stint),
+                held,
+            })
+        });
+        answers.ok()?.pop()
+    }
+
     /// Fails unless the update belongs here, and builds on no more than is held.
     fn decode<'a>(
         &self,

@@ -112,6 +112,7 @@ impl Subscriber {
         } else if ends {
             self.verifier
                 .end(query, format!("every relay refused the query; {relay} says that {why}: {reason}"));
+            self.regroup(now);
             self.forget(query);
         }
     }

@@ -28,6 +28,7 @@ mod by_datagram {
     mod ahead;
     mod archive;
     mod budgets;
+    mod edits;
     mod failover;
     mod freshness;
     mod holds;
@@ -52,6 +53,7 @@ mod by_stream {
     mod ahead;
     mod archive;
     mod budgets;
+    mod edits;
     mod failover;
     mod freshness;
     mod holds;
