@@ -117,6 +117,8 @@ pub(crate) enum Order {
     Keep(Keeping, Option<[u8; 32]>),
     /// Answered by the node's [`Taken`](crate::sealer::Taken) files.
     Taken,
+    /// Answered by the contents of a brink that the asker lacks, if there is one.
+    CopyBrink(crate::recovery::brinks::Held),
 }
 
 /// Sent as the value inside, since the asker knows its type.
@@ -137,6 +139,7 @@ pub(crate) enum Answer {
     RelaysAgree(bool),
     LeftPages(Vec<Vec<Bytes>>),
     Taken(FileSet),
+    Brink(Option<Bytes>),
     Keeping((Keeping, Witnesses)),
     Place(EntryId),
     Revocations(Vec<Revocation>),
@@ -323,6 +326,9 @@ pub(crate) async fn obey(shared: &Shared, order: Order) -> Result<Answer> {
         }
         Order::CopyHead(epoch) => {
             return Ok(Answer::Head(shared.outlet.signed_head(epoch).await.map(|head| head.0)));
+        }
+        Order::CopyBrink(held) => {
+            return crate::recovery::brinks::next_lacked(&shared.outlet, held).await.map(Answer::Brink);
         }
         Order::Inventory => {
             return Inventory::of(recovery).await.map(Answer::Inventory);

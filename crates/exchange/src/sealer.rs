@@ -425,6 +425,10 @@ impl<'a> Worker<'a> {
         place.epochs.into_iter().try_for_each(|epoch| forest.follow(epoch, keyring).map(drop))?;
         let view = forest.view();
         if let Some(left) = left {
+            // Whether a gap follows is not known yet, and no later head could give this state again.
+            if left.end().0 / PAGE_EPOCHS < view.end().0 / PAGE_EPOCHS && left.parts_from(&view).is_none() {
+                forest.archive().keep_brink(&left).context("cannot store the state before a leap")?;
+            }
             let first = left.parts_from(&view).unwrap_or(left.end());
             around.taken.lock().insert_pages(Kind::Trades, first.0 / PAGE_EPOCHS..view.end().0 / PAGE_EPOCHS);
         }

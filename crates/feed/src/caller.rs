@@ -207,7 +207,11 @@ pub(crate) async fn ask(socket: &mut Socket, request: &Request) -> Result<Reply,
 /// The reply to a request that has been written.
 pub(crate) async fn hear(socket: &mut Socket, request: &Request) -> Result<Reply, CallError> {
     let limit = match request {
-        Request::File(_) | Request::Edge(_) | Request::Checkpoint | Request::Holdings(..) => MAX_DATA_BYTES,
+        Request::File(_)
+        | Request::Edge(_)
+        | Request::Brink(_)
+        | Request::Checkpoint
+        | Request::Holdings(..) => MAX_DATA_BYTES,
         Request::Epochs(_) => MAX_EPOCH_BYTES,
         _ => 2 * wire::MAX_LIST_BYTES,
     };

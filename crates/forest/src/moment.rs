@@ -4,7 +4,7 @@
 use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
 
-use tickproof_core::{Digest, SignedHead, Stint};
+use tickproof_core::{Digest, SignedHead, Stint, Vouch};
 
 use crate::directory::{Directory, Places};
 use crate::links::{Link, Strips};
@@ -54,6 +54,8 @@ pub(crate) struct Moments {
     pub steps: Arc<OnceLock<Steps>>,
     /// Those to the one before, which tell what will be asked for.
     pub earlier_steps: Arc<OnceLock<Steps>>,
+    /// In an old view: what its proofs rest on, and the stints of the history that continues it.
+    pub vouched: Option<Arc<(Vouch, Arc<Vec<Stint>>)>>,
 }
 
 impl Moments {

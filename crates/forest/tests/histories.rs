@@ -31,9 +31,13 @@ struct Sequel {
 const LOST: Sequel = Sequel { begins_stint: false, trades: true, has_nonce: false };
 const RECOVERED: Sequel = Sequel { begins_stint: true, trades: false, has_nonce: false };
 
-fn history(sequel: Sequel) -> (Forest, TempDir) {
+fn signer() -> Signer {
     let grant = RootKey::new(&[1; 32]).delegate(&feed(), 1, PublicKey::of(&[3; 32]), Epoch(0), Epoch::MAX);
-    let (signer, dir) = (Signer::new(&[3; 32], grant).unwrap(), TempDir::new().unwrap());
+    Signer::new(&[3; 32], grant).unwrap()
+}
+
+fn history(sequel: Sequel) -> (Forest, TempDir) {
+    let (signer, dir) = (signer(), TempDir::new().unwrap());
     let (mut forest, branch) =
         (Forest::create(&dir, feed(), Retention::FOR_EVER).unwrap(), Epoch(BRANCH * PAGE_EPOCHS + 5));
     for epoch in (0..PAGES * PAGE_EPOCHS).map(Epoch) {
@@ -175,19 +179,43 @@ fn the_same_trades_under_other_heads_go_once_the_next_heads_come() {
     assert!(missing(&forest).contains(&before) && import(&forest, before, &lost).is_err());
 }
 
-/// A known issue. The only way down to the first pages led through the lost one.
 #[test]
-#[should_panic(expected = "a lost page hides earlier ones")]
-fn the_pages_before_a_gap_can_be_proven() {
+fn a_lost_page_hides_earlier_ones_from_the_newest_head_and_not_from_the_one_before_it() {
     let (forest, _dir) = history(RECOVERED);
-    let prove = || {
+    let prove = |view: &View| {
         let query = "SELECT * FROM trades WINDOW 1s".parse().unwrap();
         let subscription = Subscription::new(&feed(), &query, Epoch(20)).unwrap();
         let mut stream =
             Stream::new(subscription.plan().clone(), subscription.cursor()).unwrap().until(Epoch(21));
-        Prover::default().advance(&forest.view(), &mut stream, 0, &mut Vec::new())
+        Prover::default().advance(view, &mut stream, 0, &mut Vec::new())
     };
-    prove().unwrap();
+    let (view, signer) = (forest.view(), signer());
+    assert_eq!((prove(&view), view.vouches(&signer)), (Ok(true), Some(Vec::new())));
     both(BRANCH).into_iter().for_each(|id| forest.archive().set_aside(id));
-    prove().expect("a lost page hides earlier ones");
+    assert!(prove(&view).is_err());
+    let vouch = view.vouches(&signer).unwrap()[0];
+    assert_eq!(prove(&forest.archive().replay_to(&view, &vouch.head).unwrap().under(vouch, &view)), Ok(true));
+}
+
+#[test]
+fn a_brink_outlasts_a_restart_and_a_damaged_one_counts_as_absent() {
+    let (forest, dir) = history(RECOVERED);
+    let (mut brink, keyring) =
+        (forest.view().at(None, &mut Keyring::new(feed(), 0)).unwrap(), &mut Keyring::new(feed(), 0));
+    for epoch in (0..PAGE_EPOCHS + 5).map(Epoch) {
+        brink = brink.follow(forest.view().epoch(epoch).unwrap(), keyring).unwrap();
+    }
+    forest.archive().keep_brink(&brink).unwrap();
+    drop(forest);
+    let (last, open) =
+        (Epoch(PAGE_EPOCHS + 4), || Forest::open(&dir, feed(), Retention::FOR_EVER).unwrap().unwrap().view());
+    let view = open();
+    assert_eq!(view.archive().brinks(&view), [brink.latest().unwrap().head.head]);
+    let mut contents = view.archive().export_brink(last).unwrap();
+    assert_eq!(view.at_brink(&contents).unwrap().head(), brink.head());
+    *contents.last_mut().unwrap() ^= 1;
+    assert!(view.at_brink(&contents).is_err());
+    fs::write(dir.path().join(format!("{:012}.brink", last.0)), "rot").unwrap();
+    let view = open();
+    assert_eq!(view.archive().brinks(&view), []);
 }

@@ -49,6 +49,17 @@ impl Task {
         })
     }
 
+    /// The epoch that an old view must have, if its subscriber takes proofs that rest on a [vouch](View::under).
+    pub fn due_for_vouch(&self) -> Option<Epoch> {
+        let stream = &self.query.stream;
+        stream.reads_quotes().then(|| stream.due())
+    }
+
+    /// The same as [`Self::run`], against an `old` view for which the key of the `present` one has vouched.
+    pub fn run_vouched(&self, old: &View, present: &View, prover: &mut Prover) -> Result<Proved, FileId> {
+        self.run(old, prover).map(|proved| Proved { key_serial: present.era().0, ..proved })
+    }
+
     fn prove(&self, view: &View, prover: &mut Prover) -> Result<Proved, FileId> {
         if !self.query.is_of(view) {
             return Ok(self.decline(Declined::busy("this relay has just left a history that was given up")));

@@ -57,7 +57,17 @@ fn prove(
         if shared.health.lock().disk_is_full {
             return busy("this relay's disk is full, so it lacks the history that the query needs");
         }
-        match follower.want(file) {
+        let (prospect, file) = match (follower.want(file), task.due_for_vouch()) {
+            (Prospect::Gone, Some(due)) => match follower.before_gap(view, due, file) {
+                Ok(old) => match task.run_vouched(&old, view, prover) {
+                    Ok(proved) => return Ok(proved),
+                    Err(earlier) => (follower.want(earlier), earlier),
+                },
+                Err(prospect) => (prospect, file),
+            },
+            (prospect, _) => (prospect, file),
+        };
+        match prospect {
             Prospect::Gone => Ok(task.lack_history(view)),
             Prospect::Late => {
                 busy("this relay lacks history that the query needs, and is still trying to fetch it")

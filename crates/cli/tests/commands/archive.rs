@@ -83,6 +83,50 @@ fn a_restore_from_a_backup_that_is_older_than_every_other_relays_history_leaves_
 
 #[test]
 #[ignore = "long"]
+fn trades_before_an_accepted_gap_are_proven_under_later_keys_and_after_a_second_restore() {
+    let (network, address) = Network::beside_its_archive(forgetful);
+    let publish_in_pages = |name: &str| {
+        for page in 0..5 {
+            network
+                .run(&["publish", "--to=publisher.toml", "--stream", &format!("{name}-{page}"), "trades.csv"])
+                .succeeds();
+            network.pass_pages(1);
+        }
+    };
+    Ledger::new(network.dir(), 20);
+    publish_in_pages("kept");
+    let query = network.trades_until_now();
+    network.operate(&["backup", "--to", "backup"]).succeeds();
+    // The nodes that lead to those pages are now made in later ones.
+    publish_in_pages("lost");
+    publish_in_pages("also lost");
+    publish_and_outlive(&network, "last");
+    let in_gap = network.trades_until_now();
+    let witnesses = [1, 2].map(Node::Witness);
+    network.kill_together(&witnesses).unwrap();
+    network.restore_all("backup");
+    witnesses.into_iter().for_each(|witness| network.erase(witness));
+    let first = relay(&network, &address, &["--credentials", "archive.toml"]);
+    network.recover_at_a_loss();
+    assert!(!network.report()["gap"].is_null());
+    assert_eq!(count(&network, &query), 100);
+    assert!(network.run(&["query", "--feed", "feed.toml", &in_gap]).ends_with(1).stderr().contains("gone"));
+    network.operate(&["keys", "rotate"]).succeeds();
+    assert_eq!(count(&network, &query), 100);
+
+    network.operate(&["backup", "--to", "later"]).exit_code();
+    let is_brink = |entry: fs::DirEntry| entry.path().extension().is_some_and(|it| it == "brink");
+    assert!(fs::read_dir(network.dir().join("later/forest")).unwrap().flatten().any(is_brink));
+    network.restore_all("later");
+    network.recover(&[]);
+    drop(first);
+    fs::remove_dir_all(network.dir().join("archive")).unwrap();
+    let _second = relay(&network, &address, &["--credentials", "archive.toml"]);
+    assert_eq!(count(&network, &query), 100);
+}
+
+#[test]
+#[ignore = "long"]
 fn a_feed_adds_an_archive_which_fills_in_whatever_it_has_missed() {
     let mut ports = Ports::new(None);
     let (network, address) = (

@@ -1,5 +1,7 @@
 //! A result is served whenever its own window is kept, live or catching up.
 
+mod gaps;
+
 use rand::prelude::*;
 use tickproof_core::evidence::{Method, Update};
 use tickproof_core::{Cursor, Epoch, Rejection, Trade};

@@ -27,6 +27,7 @@ use crate::recovery::backup_folder::{
     GONE_FILE, Gone, LOG_FILE, LOST_AND_FOUND, filed_until, is_intact, lock, open_forest, read_log,
     signing_keys, store, unread_forest, write_log,
 };
+use crate::recovery::brinks::{self, Held, Lender};
 use crate::recovery::salvage::SALVAGE_DIR;
 use crate::replica::checkpoint_in;
 use crate::sealer::FOREST_DIR;
@@ -146,6 +147,9 @@ impl Operator {
                 !view.archive().has_met_foreign() && !is_unlike_members(&view, &mut nodes).await,
                 given_up(dir)
             );
+            for node in &mut nodes {
+                brinks::copy(&view, node).await?;
+            }
             let recorded = Gone::read(dir, &feed);
             gone = self.complete(&view, nodes, recorded.as_ref().unwrap_or(&gone), &mut copied).await?;
             recorded.inspect(|earlier| gone.note_losses_since(earlier));
@@ -338,6 +342,12 @@ fn is_contradicted(view: &View, id: FileId) -> bool {
 impl Holder for OrderLink<'_> {
     async fn holding(&mut self, id: FileId) -> Result<Holding> {
         self.ask(&Order::CopyFile(id.to_bytes())).await
+    }
+}
+
+impl Lender for OrderLink<'_> {
+    async fn brink(&mut self, held: Held) -> Result<Option<Bytes>> {
+        self.ask(&Order::CopyBrink(held)).await
     }
 }
 

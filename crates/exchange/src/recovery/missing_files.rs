@@ -25,6 +25,7 @@ use tokio::time::sleep;
 use crate::holding::{Holder, Holding, own_holding, seek};
 use crate::member::{Member, Members, NodeId};
 use crate::peer::{GREETING_TIME, Peer, Service};
+use crate::recovery::brinks;
 use crate::recovery::questions::Question;
 use crate::recovery::state::Recovery;
 use crate::shared::Shared;
@@ -34,7 +35,7 @@ use crate::shared::Shared;
 const LOOK_EVERY: Backoff = Backoff { first: 250 * MS, longest: 30 * SECOND };
 
 /// How long a member has to read one file, before it starts to send it.
-const FILE_TIME: Duration = Duration::from_secs(100);
+pub(crate) const FILE_TIME: Duration = Duration::from_secs(100);
 
 /// How long the members' feeds have to supply a file, before it is asked for over the members' own links.
 const FEED_TIME: Duration = Duration::from_secs(5);
@@ -49,6 +50,7 @@ pub(crate) enum Answer {
     Outages(Bytes),
     Room(bool),
     Issues(BTreeMap<String, u64>),
+    Brink(Option<Bytes>),
 }
 
 pub(crate) async fn answer(shared: &Shared, question: Question) -> Result<Answer> {
@@ -61,6 +63,7 @@ pub(crate) async fn answer(shared: &Shared, question: Question) -> Result<Answer
         }
         Question::File(id) => own_holding(outlet, FileId::from_bytes(&id)?).await.map(Answer::File),
         Question::Issues => Ok(Answer::Issues(outlet.server.issues())),
+        Question::Brink(held) => brinks::next_lacked(outlet, held).await.map(Answer::Brink),
         Question::Outages => {
             Ok(Answer::Outages(outlet.view().context("starting")?.archive().outages().into()))
         }
@@ -100,6 +103,7 @@ pub(crate) async fn fill(node: &Recovery) {
             () = relays_changed => {}
             () = node.files_came.notified() => {}
             () = bridge(node, &others, &filler) => {}
+            () = brinks::keep(node, &others) => {}
         }
     }
 }

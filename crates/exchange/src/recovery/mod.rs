@@ -6,6 +6,7 @@
 pub(crate) mod backup;
 pub(crate) mod backup_folder;
 pub(crate) mod branch;
+pub(crate) mod brinks;
 pub(crate) mod checklist;
 mod checks;
 pub(crate) mod doubt;

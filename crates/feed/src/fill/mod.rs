@@ -1,5 +1,6 @@
 //! Fetches the history files that a node's archive lacks.
 
+mod brinks;
 mod fetch;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -14,6 +15,7 @@ use tickproof_protocol::Backoff;
 use tokio::sync::Notify;
 use tokio::task::{AbortHandle, JoinSet};
 
+pub(crate) use self::brinks::Brinks;
 use self::fetch::{Fetcher, Outcome};
 use crate::caller::Source;
 use crate::node::Node;

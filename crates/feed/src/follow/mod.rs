@@ -25,14 +25,14 @@ use context::{Context, Progress};
 use driver::Driver;
 use rebuild::Rebuilder;
 use tail::Tail;
-use tickproof_core::{FeedFile, Keyring, Nonce};
+use tickproof_core::{Epoch, FeedFile, Keyring, Nonce};
 use tickproof_disk::{Disk, RealDisk};
-use tickproof_forest::{FileId, ForestError, Location, Retention};
+use tickproof_forest::{FileId, ForestError, Location, Retention, View};
 use tickproof_ops::{Background, Registry, gauge};
 use tokio::sync::mpsc;
 
 use crate::caller::Source;
-use crate::fill::{Filler, Prospect};
+use crate::fill::{Brinks, Filler, Prospect};
 use crate::limits::Limits;
 use crate::node::{Node, Standing};
 use crate::nonces::{Busy, Proofs};
@@ -114,6 +114,8 @@ pub enum StartError {
 pub struct Follower {
     progress: Arc<Progress>,
     filler: Filler,
+    /// Only the archive has them.
+    brinks: Option<Arc<Brinks>>,
     tail: Arc<Tail>,
     // Dropped in this order: the rebuilder ends once the server's threads have.
     server: Server,
@@ -187,6 +189,8 @@ impl Follower {
         let on_event = Arc::new(on_event);
         let tell = on_event.clone();
         let filler = Filler::start(node.clone(), history, sources.clone(), move || tell(Event::Filled));
+        let brinks = is_archive.then(|| Arc::new(Brinks::new(sources.len())));
+        brinks.clone().map(|brinks| history.spawn(brinks.keep(node.clone(), sources.clone())));
         // A witness replays all that it has missed, which a key may have signed that has been retired since.
         let own_serial = latest.as_ref().filter(|_| is_own).map(|latest| latest.delegation.serial);
         let keyring = Keyring::new(file.feed, own_serial.unwrap_or(u32::MAX).min(file.lowest_serial))
@@ -217,7 +221,7 @@ impl Follower {
             .live
             .handle()
             .spawn(Driver::new(context, receiver, jobs, followers, history.clone()).run(inbox));
-        Ok(Self { progress, filler, tail, server, _rebuilder: rebuilder, _register })
+        Ok(Self { progress, filler, brinks, tail, server, _rebuilder: rebuilder, _register })
     }
 
     /// Serves the connection of a downstream relay or an exchange node.
@@ -240,6 +244,12 @@ impl Follower {
     /// Fetches a missing file before any other, and says what to expect.
     pub fn want(&self, id: FileId) -> Prospect {
         self.filler.want(id)
+    }
+
+    /// An old view that has the epoch `due`, and proves it without the file that is `gone` from the `present` one's history.
+    /// Failing that, it says what to expect of one.
+    pub fn before_gap(&self, present: &View, due: Epoch, gone: FileId) -> Result<View, Prospect> {
+        self.brinks.as_ref().ok_or(Prospect::Gone)?.view(present, due, gone)
     }
 
     /// Replaces the warnings in this relay's [`crate::Report`].

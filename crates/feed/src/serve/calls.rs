@@ -152,6 +152,19 @@ pub(super) async fn serve(
                 let signer = node.signer.lock().clone().filter(|_| caller.is_own());
                 _ = call.give(Bulk::File, move |view| edge(view, run, &signer.ok_or(Lack::Missing)?)).await?
             }
+            Request::Vouches => {
+                let (signer, is_member) = (node.signer.lock().clone(), node.is_member());
+                let is_owed = is_member && caller.is_own();
+                let read = move |view: &View| match is_owed {
+                    true => signer.and_then(|it| view.vouches(&it)).map(Reply::Vouches).ok_or(Lack::Busy),
+                    false => Ok(Reply::Vouches(Vec::new())),
+                };
+                _ = call.give(Bulk::Epoch, read).await?
+            }
+            Request::Brink(last) if caller.is_own() => {
+                let read = move |view: &View| data(view.archive().export_brink(last).ok_or(Lack::Missing)?);
+                _ = call.give(Bulk::File, read).await?
+            }
             Request::Kept => {
                 call.reply(Reply::Kept(kept(node).filter(|_| caller.is_own()).map(Box::new))).await?
             }

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use tickproof_core::codec::Malformed;
-use tickproof_core::{Delegation, Digest, Epoch, Nonce, TimeProof};
+use tickproof_core::{Delegation, Digest, Epoch, Nonce, TimeProof, Vouch};
 use tickproof_forest::FileId;
 use tickproof_protocol::RelayList;
 
@@ -76,6 +76,10 @@ pub enum Request {
     Kept,
     /// Calls for what a relay holds before this page, signed together with this challenge.
     Holdings(u64, Digest),
+    /// Calls on a member for its word on each head that comes before a gap.
+    Vouches,
+    /// Calls for the brink that ends with this epoch.
+    Brink(Epoch),
 }
 
 /// Who is connecting, and what for.
@@ -119,7 +123,7 @@ pub enum Reply {
     Time(Box<Time>),
     /// Declines a [`Request::Follow`], since strangers hold all the slots.
     NoSlot,
-    /// A checkpoint or a history file, [packed](super::pack).
+    /// A checkpoint, a brink or a history file, [packed](super::pack).
     Data(Bytes),
     /// The server cannot give what was called for, or on a link the epoch that it was asked to start from.
     Lacking(Lack),
@@ -147,6 +151,8 @@ pub enum Reply {
     Kept(Option<Box<SignedKept>>),
     /// Answers [`Request::Holdings`].
     Holdings(Box<SignedHoldings>),
+    /// Answers [`Request::Vouches`].
+    Vouches(Vec<Vouch>),
 }
 
 /// How the archive is doing, beyond what its [`Report`] says.
@@ -225,11 +231,12 @@ pub struct Time {
 variants!(Request: 0 Hello(hello), 1 Answer(answer), 2 Receipt(receipt), 3 Follow(range), 4 Repair(label, pieces),
     5 Nonces(roots), 6 Relays(list), 7 Checkpoint, 8 File(id), 9 Report, 10 Epochs(range),
     11 Revocations(revocations), 12 Upstreams, 13 FinalReport, 14 Lineup(lineup), 20 Archive, 22 Edge(run),
-    26 Holds(head), 40 Synced(synced), 41 Stored(epoch), 43 Testify(challenge), 50 Kept, 51 Holdings(end, challenge));
+    26 Holds(head), 40 Synced(synced), 41 Stored(epoch), 43 Testify(challenge), 50 Kept, 51 Holdings(end, challenge),
+    60 Vouches, 61 Brink(last));
 variants!(Reply: 0 Refused(refusal), 1 Challenge(challenge), 2 Welcome(welcome), 3 Beat(beat), 4 Sent(label),
     5 Epoch(label, packed), 6 Time(time), 7 NoSlot, 8 Data(packed), 9 Lacking(lack), 10 Report(report), 11 Part(packed),
     12 Revocations(revocations), 13 Upstreams(addresses), 14 Lineup(lineup), 20 Archive(state), 22 Edge(edge),
-    40 Noted, 41 Stored(stored), 43 Testimony(testimony), 50 Kept(word), 51 Holdings(holdings));
+    40 Noted, 41 Stored(stored), 43 Testimony(testimony), 50 Kept(word), 51 Holdings(holdings), 60 Vouches(vouches));
 variants!(Refusal: 0 OtherFeed, 1 Full, 2 Itself, 3 Version, 4 Replaced);
 variants!(Lack: 0 Expired, 1 Missing, 2 Busy);
 fields!(ArchiveState: synced_end, has_all_that_is_left);

@@ -9,7 +9,7 @@ use std::time::Duration;
 use tempfile::TempDir;
 use tickproof_core::Epoch;
 use tickproof_feed::wire::unpack;
-use tickproof_feed::{Holder, Limits, Visit, inspect, inspect_archive};
+use tickproof_feed::{Holder, Limits, Prospect, Visit, inspect, inspect_archive};
 use tickproof_forest::{Archive, FileId, Kind, PAGE_EPOCHS, Retention};
 
 use crate::rig::{Exchange, Market, Relay, Synced, eventually, listener};
@@ -279,4 +279,38 @@ fn after_a_restart_it_shows_no_head_whose_epochs_have_not_fitted() {
     let (exchange, dir, _) = left_by_a_full_disk(true);
     let relay = Relay::in_folder(&exchange, &[&listener().1], dir);
     assert_eq!(shown_end(&exchange, &relay), relay.view().end());
+}
+
+#[test]
+#[should_panic(expected = "nobody vouches for it")]
+fn known_issue_it_proves_the_time_before_a_gap_that_the_members_have_deleted() {
+    let exchange =
+        Exchange::new(1, Limits::EXCHANGE, Market { retention: SHORT, ..Market::SMALL }, Vec::new());
+    let relay = certified(&exchange, TempDir::new().unwrap());
+    for _ in 0..12 {
+        exchange.advance(PAGE_EPOCHS);
+        relay.passes(&exchange, 0);
+    }
+    let (view, gap) = (relay.view(), [Kind::Page, Kind::Trades].map(|kind| FileId { kind, page: 3 }));
+    gap.iter().for_each(|id| damage(view.archive(), *id));
+    let mut outcome = Err(Prospect::Coming);
+    eventually("it knows", || {
+        outcome = relay.follower.before_gap(&view, Epoch(20), gap[0]).map(drop);
+        matches!(outcome, Ok(()) | Err(Prospect::Gone))
+    });
+    outcome.expect("nobody vouches for it");
+}
+
+#[test]
+fn it_replays_to_the_head_before_damage_that_the_members_share() {
+    let exchange = Exchange::new(1, Limits::EXCHANGE, Market::SMALL, Vec::new());
+    exchange.advance(12 * PAGE_EPOCHS);
+    let gap = [Kind::Page, Kind::Trades].map(|kind| FileId { kind, page: 3 });
+    gap.iter().for_each(|id| damage(exchange.view().archive(), *id));
+    let relay = certified(&exchange, TempDir::new().unwrap());
+    relay.passes(&exchange, 0);
+    eventually("it lacks only the gap", || relay.view().archive().missing(&relay.view()) == gap);
+    let end = |due| relay.follower.before_gap(&relay.view(), Epoch(due), gap[0]).map(|view| view.end().0);
+    eventually("it has the view before the gap", || end(20) == Ok(3 * PAGE_EPOCHS));
+    assert_eq!(end(3 * PAGE_EPOCHS), Err(Prospect::Gone));
 }

@@ -1,6 +1,7 @@
 //! Bundles: all that a subscriber needs to verify the next updates of some of its queries.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use smallvec::SmallVec;
 use tickproof_core::codec::{Encoded, Put};
@@ -193,7 +194,8 @@ impl Prover {
         let prove = |it: &mut Self, stream: &mut Stream| it.after_words(view, stream, prove);
         let Some(since) = stream.stints_since else { return prove(self, stream) };
         let start = self.proofs.len();
-        let pairs = view.state.stints.windows(2).rev().take_while(|pair| pair[1].resumed() > since);
+        let stints = view.moments.vouched.as_deref().map_or(&view.state.stints, |(_, stints)| stints);
+        let pairs = stints.windows(2).rev().take_while(|pair| pair[1].resumed() > since);
         pairs.flat_map(|pair| pair[0].stamp()).for_each(|stamp| stamp.encode(&mut self.proofs));
         let proven = prove(self, stream);
         match self.updates.last_mut().filter(|_| proven == Ok(true)) {
@@ -228,8 +230,9 @@ impl Prover {
         }
         let group = &rest[..];
         if group.is_empty() {
-        } else if group.len() == 1 || group[0].is_alone {
-            Anchor::Head(at.signed).encode(out);
+        } else if group.len() == 1 || group[0].is_alone || view.moments.vouched.is_some() {
+            let vouched = view.moments.vouched.as_deref().map(|(vouch, _)| Anchor::Vouched(Arc::new(*vouch)));
+            vouched.unwrap_or(Anchor::Head(at.signed)).encode(out);
             group.iter().for_each(|update| {
                 self.put_alone(view, at, None, update, &mut streams[update.stream].1.siblings, out)
             });

@@ -2,6 +2,7 @@
 
 mod archive;
 mod blocks;
+mod brinks;
 mod damage;
 mod expiry;
 mod given_up;

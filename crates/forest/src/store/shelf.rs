@@ -97,6 +97,7 @@ pub(super) struct Shelf {
     /// The pages that follow its [milestones](super::milestones).
     pub milestones: BTreeSet<u64>,
     pub keeps_milestones: bool,
+    pub brinks: super::brinks::Brinks,
     pub retention: Retention,
     /// How many pages the feed has finished.
     pub pages: u64,
@@ -133,6 +134,8 @@ impl Shelf {
                 shelf.loose.insert(id, entry.metadata()?.len());
             } else if let Some(page) = super::milestones::page_of(&name) {
                 shelf.milestones.insert(page);
+            } else if let Some(last) = super::brinks::epoch_of(&name) {
+                shelf.brinks.insert(last, None);
             } else if name.starts_with(".tmp") && name.ends_with(".tmp") {
                 fs::remove_file(entry.path())?;
             }

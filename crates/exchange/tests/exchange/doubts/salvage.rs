@@ -1,11 +1,18 @@
 //! Signed files from within a gap. Only a signature vouches for them, so they go to the operator and to no member.
 
 use std::net::TcpListener;
+use std::sync::Arc;
 
+use parking_lot::Mutex;
+use tempfile::TempDir;
+use tickproof_core::evidence::{Bundle, Claim};
+use tickproof_core::{Content, Epoch, Keyring, Subscription};
 use tickproof_exchange::{DEFAULT_KEY_LIFE, NodeId, Recovered};
-use tickproof_feed::{Config, Follower, inspect};
-use tickproof_forest::{FileId, Forest, Kind, PAGE_EPOCHS, Retention};
+use tickproof_feed::{Config, Credentials, Event, Follower, Holder, inspect};
+use tickproof_forest::{FileId, Forest, Kind, PAGE_EPOCHS, Packing, Prover, Retention, Stream, View};
+use tickproof_publisher::Ack;
 
+use super::witnesses::renew_each_disk;
 use crate::amendments::bust;
 use crate::cluster::{eventually, fresh_addresses};
 use crate::fronted::follow;
@@ -51,15 +58,56 @@ fn so_is_the_open_page_of_a_member_that_has_kept_its_disk() {
 
 #[test]
 #[ignore = "long"]
-#[should_panic(expected = "they are only in `salvage`")]
-fn known_issue_that_page_stays_in_the_members_history() {
-    let (scene, page) = salvage_a_survivors_open_page();
-    let has_them = |id| scene.cluster.history(id).contains_key(&FileId { kind: Kind::Trades, page });
-    assert!(ALL.into_iter().any(has_them), "they are only in `salvage`");
+fn a_new_archive_proves_that_page_after_every_members_disk_has_been_replaced() {
+    let (mut scene, ack) = salvage_a_survivors_open_page();
+    let cluster = &mut scene.cluster;
+    renew_each_disk(cluster);
+    let (file, dir, newest) = (cluster.feed_file(), TempDir::new().unwrap(), Arc::new(Mutex::new(None)));
+    let path = dir.path().join("archive.toml");
+    cluster.operator().issue_credentials(&fresh_addresses().address, Holder::Operator, &path).unwrap();
+    let config = Config {
+        credentials: Some(Credentials::load(&path, &file.feed).unwrap()),
+        archive_of: Some(file.upstreams.clone()),
+        ..Config::new(file.clone(), dir.path().join("data"))
+    };
+    let seen = newest.clone();
+    let note = move |event| {
+        if let Event::View(view, _) = event {
+            *seen.lock() = Some(view);
+        }
+    };
+    let archive = Follower::start(config, note).unwrap();
+
+    let (last, query) = (Epoch(ack.epoch), "SELECT * FROM trades WINDOW 1s".parse().unwrap());
+    let mut subscription = Subscription::new(&file.feed, &query, last).unwrap();
+    let (present, bundle) = eventually("the archive proves them", || {
+        let present: Arc<View> = newest.lock().clone()?;
+        let old = archive
+            .before_gap(&present, last, FileId { kind: Kind::Page, page: ack.epoch / PAGE_EPOCHS })
+            .ok()?;
+        let (stream, mut bundle) =
+            (Stream::new(subscription.plan().clone(), subscription.cursor()), Vec::new());
+        let packing = Packing { budget_bytes: usize::MAX, delegation: false };
+        let packed = Prover::default().bundle(
+            &old,
+            [(0, &mut stream.unwrap().until(last.next()))],
+            packing,
+            &mut bundle,
+        );
+        packed.failed.is_empty().then_some((present, bundle))
+    });
+    let (mut keyring, mut answers) = (Keyring::new(file.feed, file.lowest_serial), Vec::new());
+    keyring.admit(&present.latest().unwrap().delegation).unwrap();
+    for claim in Bundle::new(&bundle) {
+        let Ok(Claim::Update { anchor, update, .. }) = claim else { panic!("{claim:?}") };
+        answers.extend(subscription.accept(&mut keyring, &anchor, &update).unwrap());
+    }
+    let Content::Trades(change) = answers[0].content() else { panic!("no trades") };
+    assert!(change.added.iter().any(|trade| trade.seq.0 == ack.first_seq));
 }
 
-/// Also returns that page.
-fn salvage_a_survivors_open_page() -> (Scene, u64) {
+/// Also returns the acknowledgement of a trade in that page.
+fn salvage_a_survivors_open_page() -> (Scene, Ack) {
     let mut scene = Scene::listed(&[]);
     let (listed, inner) = (scene.relay.listed.clone(), scene.relay.inner.clone());
     scene.relay.follower = None;
@@ -92,7 +140,7 @@ fn salvage_a_survivors_open_page() -> (Scene, u64) {
     let (trades, _) =
         tickproof_exchange::salvaged_trades(&scene.cluster.feed_file().feed, &file.unwrap()).unwrap();
     assert!(trades.iter().any(|trade| trade.seq.0 == ack.first_seq));
-    (scene, page)
+    (scene, ack)
 }
 
 #[derive(PartialEq)]

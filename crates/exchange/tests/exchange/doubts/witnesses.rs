@@ -37,7 +37,7 @@ fn with_a_listed_relay(witnesses: usize) -> Cluster {
     Cluster::running(&Topology { relays: vec![fresh_addresses().address], ..topology(3, witnesses) })
 }
 
-fn renew_each_disk(cluster: &mut Cluster) {
+pub fn renew_each_disk(cluster: &mut Cluster) {
     for id in ALL {
         cluster.stop(id);
         cluster.wipe(id);
