@@ -58,9 +58,9 @@ fn nothing_waits_at_a_relay_whose_feed_is_late() {
 }
 
 #[test]
-fn nothing_waits_for_a_minute_after_a_datagram_is_lost() {
+fn nothing_waits_for_a_minute_after_a_second_loss() {
     let mut world = settled(SILENT, 5);
-    for (is_cut, milliseconds) in [(true, 200), (false, 55_000)] {
+    for (is_cut, milliseconds) in [(true, 200), (false, 10_000), (true, 200), (false, 55_000)] {
         world.net.accesses.iter_mut().for_each(|access| access.cut_down = is_cut);
         world.run(milliseconds);
     }

@@ -83,7 +83,7 @@ impl Stream {
     /// Its next update, if that is due and should not go by the directory.
     #[inline]
     pub(super) fn quoted_step<'a>(&mut self, view: &'a View) -> Option<Update<'a>> {
-        let is_plain = self.stints_since.is_none() && self.stretch.is_none() && self.stop == u64::MAX;
+        let is_plain = self.stints_since.is_none() && self.stretch.is_none() && view.end().0 <= self.stop;
         let may_build = self.reads_quotes && (self.holds || self.holding != Holding::No);
         if !(may_build && is_plain && self.plan.takes_quotes() && self.due() < view.end()) {
             return None;
