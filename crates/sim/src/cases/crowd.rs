@@ -65,6 +65,8 @@ impl Crowd {
         world.options.choice = Choice::Spread;
         world.set_transport(setup.transport);
         (setup.prepare)(&mut world);
+        // Like a relay's own, the demand is what the crowd takes while no result is merged or lingers.
+        (0..setup.relays).for_each(|relay| world.conduct(relay).has_slow_clock = true);
         world.run(history_ms);
         let audience = setup.is_audience.then(|| Audience::new(market.clone()));
         let (mix, demand) = (Mix::new(market, ms(history_ms)), Usage::default());
@@ -81,6 +83,9 @@ impl Crowd {
             // Later on, the bottleneck may already disturb the crowd.
             if step <= setup.steps.div_ceil(2) && work.is_none() {
                 crowd.demand = usage;
+            }
+            if step == setup.steps.div_ceil(2) {
+                (0..setup.relays).for_each(|relay| crowd.world.conduct(relay).has_slow_clock = false);
             }
             crowd.limit(setup.load * step as f64 / setup.steps as f64);
             if setup.is_even {

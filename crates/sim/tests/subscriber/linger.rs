@@ -64,8 +64,8 @@ fn nothing_waits_for_a_minute_after_a_second_loss() {
         world.net.accesses.iter_mut().for_each(|access| access.cut_down = is_cut);
         world.run(milliseconds);
     }
-    assert!(!DATAGRAMS || world.users.iter().all(|user| packets(user) == 200));
+    let all = |world: &World| Vec::from_iter(world.users.iter().map(packets));
+    assert!(!DATAGRAMS || all(&world) == [200; 10], "{:?}", all(&world));
     world.run(40_000);
-    let packets = Vec::from_iter(world.users.iter().map(packets));
-    assert!(packets.iter().all(|packets| *packets < 105), "{packets:?}");
+    assert!(all(&world).iter().all(|packets| *packets < 105), "{:?}", all(&world));
 }
