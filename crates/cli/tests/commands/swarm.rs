@@ -7,7 +7,7 @@ use std::thread;
 use std::time::{Duration, SystemTime};
 
 use serde_json::Value;
-use tickproof_core::evidence::{Bundle, Claim, Update, split_frame};
+use tickproof_core::evidence::{Bundle, Claim, split_frame};
 use tickproof_core::{Epoch, FeedFile};
 use tickproof_protocol::{Datagram, Fragment, Reply};
 
@@ -38,7 +38,8 @@ fn address(seat: u8) -> IpAddr {
     [127, 1, 0, seat].into()
 }
 
-fn update_in(datagram: &[u8]) -> Option<Update<'_>> {
+/// The edge at which a datagram's last update ends, and the bundle that ends with its proof.
+fn update_in(datagram: &[u8]) -> Option<(Epoch, &[u8])> {
     let (_, Datagram::Fragment(Fragment { count: 1, bytes, .. })) = Datagram::decode(datagram).ok()? else {
         return None;
     };
@@ -48,7 +49,7 @@ fn update_in(datagram: &[u8]) -> Option<Update<'_>> {
     Bundle::new(bundle)
         .flatten()
         .filter_map(|claim| match claim {
-            Claim::Update { update, .. } => Some(update),
+            Claim::Update { update, .. } => Some((update.to, bundle)),
             _ => None,
         })
         .last()
@@ -59,10 +60,10 @@ fn update_in(datagram: &[u8]) -> Option<Update<'_>> {
 fn pass_back(back: UdpSocket, front: UdpSocket, subscriber: SocketAddr, is_victim: bool) {
     let (mut buffer, mut known, mut count) = ([0; 1500], Epoch(0), 0);
     while let Ok(length) = back.recv(&mut buffer) {
-        if let Some(update) = update_in(&buffer[..length]).filter(|update| update.to > known) {
-            (known, count) = (update.to, count + 1);
+        if let Some((to, bundle)) = update_in(&buffer[..length]).filter(|(to, _)| *to > known) {
+            (known, count) = (to, count + 1);
             if is_victim && count == 3 {
-                buffer[update.proof.as_ptr_range().end.addr() - buffer.as_ptr().addr() - 1] ^= 1;
+                buffer[bundle.as_ptr_range().end.addr() - buffer.as_ptr().addr() - 1] ^= 1;
                 thread::sleep(Duration::from_millis(30));
             }
         }
