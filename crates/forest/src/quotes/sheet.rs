@@ -214,19 +214,24 @@ impl<'a> Builder<'a> {
             totals: Vec::with_capacity(state.trail.traded()),
             bars: Vec::with_capacity(last.bars.len() + last.bars.len() / 8),
         };
-        (Self { before, sheet, digests, changes, slots: Vec::new() }, fresh)
+        (Self { before, sheet, digests, changes, slots: Vec::with_capacity(slots) }, fresh)
     }
 
     /// Fetches what adding a group reads, and gives a bit for each of its lanes that has changed and has a slot.
     fn fetch(&self, pass: &Pass<'_>) -> u64 {
-        let (sheet, mut lanes) = (&self.sheet, 0);
-        for index in members(pass.changed) {
-            let Some(slot) = sheet.slot(pass.first + index as u32) else { continue };
-            let row = &sheet.rows[slot as usize];
-            sheet.totals(row).filter(|_| pass.traded() >> index & 1 == 0).into_iter().for_each(fetch);
-            fetch(&**sheet.names.get(row.next));
+        let (Self { sheet, .. }, mut lanes) = (self, 0);
+        let row = |index: usize| &sheet.rows[sheet.places.of(pass.first + index as u32) as usize];
+        for index in members(pass.changed).filter(|index| sheet.slot(pass.first + *index as u32).is_some()) {
+            fetch(row(index));
             lanes |= 1 << index;
         }
+        // Each step follows one pointer further, so that its cache misses overlap.
+        for index in members(lanes) {
+            fetch(sheet.names.get(row(index).next));
+            fetch(&**sheet.names.get(pass.first + index as u32));
+        }
+        members(lanes & !pass.traded()).flat_map(|index| sheet.totals(row(index))).for_each(fetch);
+        members(lanes).for_each(|index| fetch(&**sheet.names.get(row(index).next)));
         lanes
     }
 

@@ -3,12 +3,15 @@
 //! Every list is in the order of lanes, so one pass over a few of them finds all the bars, and reads memory only in order.
 
 use std::collections::VecDeque;
+use std::hint::select_unpredictable;
 use std::sync::{Arc, OnceLock};
 
 use tickproof_core::Price;
 use tickproof_core::proof::lane::Prices;
 use tickproof_core::proof::quote::{Bar, HORIZONS, LONGEST_HORIZON};
 use tickproof_core::proof::totals::Totals;
+
+use crate::fetch::fetch_all;
 
 /// The epochs of a *stretch*. Each horizon but the first is a whole number of them.
 const STRETCH_EPOCHS: usize = HORIZONS[1] as usize;
@@ -161,7 +164,10 @@ fn first_group(lists: &[&[Move]]) -> Option<u32> {
 #[inline]
 fn take_group<'a>(list: &mut &'a [Move], first: u32) -> &'a [Move] {
     let count = list.iter().take_while(|it| it.lane < first + GROUP_LANES as u32).count();
-    list.split_off(..count).expect("they were counted")
+    let group = list.split_off(..count).expect("they were counted");
+    // The processor does not follow so many lists at once.
+    fetch_all(&list[..list.len().min(count + 1)]);
+    group
 }
 
 /// The positions of the bits that are set, lowest first.
@@ -234,12 +240,14 @@ impl Pass<'_> {
     /// The bars of the lane with this index in the group.
     #[inline]
     pub fn bars(&self, index: usize) -> [Option<Bar>; HORIZONS.len()] {
-        let mut bar = Move::NONE.bar;
-        self.horizons.each_ref().map(|Group { traded, moves }| {
-            let open = if traded >> index & 1 == 1 { moves[index].bar.open } else { bar.open };
+        let (mut bar, mut bars) = (Move::NONE.bar, [Some(Move::NONE.bar); HORIZONS.len()]);
+        // Which horizons have trades cannot be foreseen, so nothing branches on it.
+        for (own, Group { traded, moves }) in bars.iter_mut().zip(&self.horizons) {
+            let open = select_unpredictable(traded >> index & 1 == 1, moves[index].bar.open, bar.open);
             bar = Bar { open, ..joined(&moves[index].bar, &bar) };
-            (bar.low <= bar.high).then_some(bar)
-        })
+            *own = select_unpredictable(bar.low <= bar.high, Some(bar), None);
+        }
+        bars
     }
 
     /// What an active lane's trades of the longest horizon lie within, and its last price before them.
@@ -248,7 +256,7 @@ impl Pass<'_> {
         let (mut bar, mut before) = (Move::NONE.bar, Price(0));
         for Group { traded, moves } in &self.horizons[1..] {
             bar = joined(&moves[index].bar, &bar);
-            before = if traded >> index & 1 == 1 { moves[index].before } else { before };
+            before = select_unpredictable(traded >> index & 1 == 1, moves[index].before, before);
         }
         (bar.low.min(before), bar.high.max(before))
     }
