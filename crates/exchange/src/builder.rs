@@ -48,14 +48,11 @@ impl Builder {
         let (feed, mut tip) = (*view.feed(), view.tip());
         let thread = thread::Builder::new().name("builder".into()).spawn(move || {
             let work = |order: Vec<Contents>| -> Result<()> {
+                // A whole page at once is an outage, which nobody follows live.
+                tip.has_quotes = order.len() < PAGE_EPOCHS as usize;
                 let epochs = order.into_iter().map(|contents| build(&feed, &mut tip, contents));
-                let mut epochs = epochs.collect::<Result<Vec<_>>>()?;
+                let epochs = epochs.collect::<Result<Vec<_>>>()?;
                 agreement.announce(&Vec::from_iter(epochs.iter().map(|epoch| epoch.head)));
-                // This is done while the log records the heads. A whole page at once is an outage, which nobody follows live.
-                let is_live = epochs.len() < PAGE_EPOCHS as usize;
-                for Built { draft, .. } in &mut epochs {
-                    if is_live { tip.quote(draft) } else { draft.omit_quotes() }
-                }
                 done.send(epochs).ok();
                 Ok(())
             };

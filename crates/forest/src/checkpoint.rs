@@ -12,20 +12,21 @@ use tickproof_core::proof::totals::{Depth, Totals};
 use tickproof_core::{Digest, Epoch, Format, Keyring, Rejection};
 
 use crate::directory::Leaf;
-use crate::fetch::fetch;
 use crate::logs::Logs;
 use crate::market::{Market, Table};
 use crate::names::Names;
-use crate::span::{Peak, Peaks};
+use crate::span::Peaks;
 use crate::state::{Carried, Past, State};
 use crate::write::put_change;
 use crate::{SignedEpoch, Sink};
 
 /// About what an idle lane takes in a checkpoint.
 const LANE_BYTES: usize = 200;
-/// About how much of it is encoded at a time, and how many lanes ahead their memory is fetched.
+/// About how much of it is encoded at a time, and how many lanes' memory is fetched together.
 const PIECE_BYTES: usize = 64 << 10;
-const FETCHED_LANES: u32 = 8;
+const FETCHED_LANES: u32 = 32;
+/// Its length comes first, so one of more than this is encoded twice, and never held whole.
+const KEPT_BYTES: usize = 64 << 20;
 /// Comes before the logs of amendments, in the place of a stint's two epochs. No stint resumes at epoch 0.
 const LOGS_FOLLOW: [u8; 2] = [0, 0];
 /// Replaying an empty page takes about as long as storing this much.
@@ -70,14 +71,21 @@ impl Checkpoint {
             Trees::Built(state) => pass_trees(state, each),
             Trees::Encoded(bytes) => each(bytes),
         };
-        let (mut front, mut trees_len) = (Vec::new(), 0);
-        trees(&mut |piece| trees_len += piece.len());
+        let (mut front, mut trees_len, mut kept) = (Vec::new(), 0, Some(Vec::new()));
+        trees(&mut |piece| {
+            trees_len += piece.len();
+            kept.take_if(|_| trees_len > KEPT_BYTES);
+            kept.iter_mut().for_each(|kept| kept.push(piece.to_vec()));
+        });
         self.latest.put_stored(&mut front);
         front.put_varint(trees_len as u64);
         let len = front.len() + trees_len;
         let pass = move |each: Sink<'_>| {
             each(&front);
-            trees(each);
+            match kept {
+                Some(pieces) => pieces.into_iter().for_each(|piece| each(&piece)),
+                None => trees(each),
+            }
         };
         (len, pass)
     }
@@ -181,9 +189,9 @@ fn pass_trees(state: &State, each: Sink<'_>) {
     }
     for place in 0..lanes {
         make_room(out);
-        let newest = |ahead: u32| state.past((place + ahead).min(lanes - 1)).peaks.newest();
-        newest(2 * FETCHED_LANES).into_iter().for_each(fetch);
-        newest(FETCHED_LANES).into_iter().for_each(Peak::fetch_span);
+        if place % FETCHED_LANES == 0 {
+            Past::fetch_whole((place..lanes.min(place + FETCHED_LANES)).map(|place| state.past(place)));
+        }
         let (leaf, past, start) = (state.directory.at(place), state.past(place), out.len());
         if state.format == Format::One {
             leaf.put_label(&state.names, out);

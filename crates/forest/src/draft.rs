@@ -5,8 +5,7 @@ use std::sync::Arc;
 use tickproof_core::{Details, Digest, Epoch, Feed, Format, Head, Nonce, Stint};
 
 use crate::Tree;
-use crate::directory::Directory;
-use crate::quotes::Unsalted;
+use crate::quotes::{Basis, Unsalted};
 use crate::state::{Finished, State};
 use crate::threads::Threads;
 use crate::{Body, ForestError, MAX_BODY_BYTES, MAX_NONCE_ROOTS};
@@ -19,6 +18,8 @@ pub struct Tip {
     pub(crate) head: Digest,
     /// That of the epochs to come, which is the newest unless set. It can change only at a page's start.
     pub format: Format,
+    /// Whether those get quotes, as they do unless set. Only who follows an epoch live needs them, and no head depends on them.
+    pub has_quotes: bool,
     /// The last that were derived, which save the next epoch's most of their work.
     pub(crate) quotes: Option<Arc<Unsalted>>,
 }
@@ -32,8 +33,6 @@ pub struct Draft {
     pub(crate) nonces: Arc<[Nonce]>,
     pub(crate) body: Body,
     pub(crate) has_cut: bool,
-    /// The directory before it, until its quotes are derived or given up.
-    pub(crate) before: Option<Arc<Directory>>,
     pub(crate) quotes: Option<Arc<Unsalted>>,
 }
 
@@ -41,11 +40,6 @@ impl Draft {
     /// What would be signed.
     pub fn head(&self) -> &Head {
         &self.head
-    }
-
-    /// Has it signed without quotes, which only those need who follow it live.
-    pub fn omit_quotes(&mut self) {
-        (self.before, self.quotes) = (None, None);
     }
 
     /// The same with this root of nonces, for the key numbered `serial`.
@@ -69,15 +63,13 @@ impl Tip {
         let draft =
             self.rebuild(body, Threads::new)?.stamped(Tree::new(nonces.iter().copied()).root(), serial);
         (self.state, self.head) = (draft.state.clone(), draft.head.digest(&self.feed));
+        self.quotes = draft.quotes.clone();
         Ok(Draft { nonces: nonces.into(), ..draft })
     }
 
-    /// Derives the quotes of an epoch that it has built, which signing it would otherwise wait for. The head does not depend on them.
-    pub fn quote(&mut self, draft: &mut Draft) {
-        if let Some(before) = draft.before.take() {
-            draft.quotes = Unsalted::new(&draft.state, &before, self.quotes.as_deref()).map(Arc::new);
-        }
-        self.quotes = draft.quotes.clone();
+    /// The quotes of the next epoch, if this node can derive them.
+    pub(crate) fn quote(&self, basis: &Basis) -> Option<Arc<Unsalted>> {
+        Unsalted::new(basis, &self.state.directory, self.quotes.as_deref()).map(Arc::new)
     }
 
     /// The next epoch, which is yet to be [stamped](Draft::stamped).
@@ -85,7 +77,8 @@ impl Tip {
         if body.bytes().len() > MAX_BODY_BYTES {
             return Err(ForestError::OverLimit("too many trades"));
         }
-        let (state, body_digest, finished) = self.state.next(&body, self.format, threads)?;
+        let quote = |basis| self.has_quotes.then(|| self.quote(&basis))?;
+        let (state, body_digest, finished, quotes) = self.state.next(&body, self.format, threads, quote)?;
         let details = Details {
             trade_count: state.trade_count,
             previous: self.head,
@@ -112,8 +105,7 @@ impl Tip {
             nonces: Arc::default(),
             body,
             has_cut: self.format == Format::Two,
-            before: Some(self.state.directory.clone()),
-            quotes: None,
+            quotes,
         })
     }
 }

@@ -12,7 +12,7 @@ use crate::state::State;
 use crate::store::{MAX_UNSYNCED_BYTES, MAX_UNSYNCED_FILES, Writer};
 use crate::{
     Archive, Body, Checkpoint, Draft, FileId, Flusher, ForestError, Kind, Location, Quoting, Retention,
-    SignedBody, SignedEpoch, View,
+    SignedBody, SignedEpoch, Tip, View,
 };
 
 /// Grows by one epoch at a time. A restart resumes at the last stored checkpoint, which is at a page's end.
@@ -143,8 +143,9 @@ impl Forest {
 
     /// The same for an epoch that is long past, and so needs no nonces, no cut and no quotes.
     pub fn backfill(&mut self, body: Body, signer: &Signer) -> Result<Arc<View>, ForestError> {
-        let draft = self.view.tip().draft(body, Vec::new(), signer.delegation().serial)?;
-        self.sign(Draft { has_cut: false, before: None, ..draft }, signer)
+        let mut tip = Tip { has_quotes: false, ..self.view.tip() };
+        let draft = tip.draft(body, Vec::new(), signer.delegation().serial)?;
+        self.sign(Draft { has_cut: false, ..draft }, signer)
     }
 
     /// Signs and adds the next epoch, which was built from [`View::tip`].
@@ -156,11 +157,9 @@ impl Forest {
     /// is shown or stored, and any body but the first for the next epoch is ignored.
     pub fn prepare(&mut self, signed: &SignedBody) {
         if signed.epoch() == self.view.end() && self.prepared.is_none() {
-            self.prepared = self.view.rebuild(signed.body.clone(), Format::default()).ok();
             // An epoch is likely to come with signed quotes if the one before did.
-            if let Some(draft) = self.prepared.as_mut().filter(|_| self.view.quoting() != Quoting::Unsigned) {
-                self.view.tip().quote(draft);
-            }
+            let has_quotes = self.view.quoting() != Quoting::Unsigned;
+            self.prepared = self.view.rebuild(signed.body.clone(), Format::default(), has_quotes).ok();
         }
     }
 

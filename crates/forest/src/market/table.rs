@@ -11,11 +11,16 @@ use tickproof_core::proof::table::{column_digest, read_changes};
 use tickproof_core::proof::totals::{Depth, Totals};
 use tickproof_core::{Digest, Format, format1};
 
+/// The lanes whose rows are found in a list. Tiles are in the order of lanes, and so read that in order.
+const LISTED_LANES: usize = 1 << 17;
+const NO_ROW: u32 = u32::MAX;
+
 #[derive(Clone, Debug, Default)]
 struct Lanes {
     /// Each row's.
     by_row: Vec<u32>,
-    rows: FxHashMap<u32, u32>,
+    listed_rows: Vec<u32>,
+    other_rows: FxHashMap<u32, u32>,
 }
 
 /// Rows are in the order in which their symbols first traded. In format 1 there is one era, and no last price.
@@ -34,7 +39,8 @@ impl Table {
     /// Which row is a lane's.
     #[inline]
     pub fn find(&self, lane: u32) -> Option<usize> {
-        self.lanes.rows.get(&lane).map(|row| *row as usize)
+        let row = self.lanes.listed_rows.get(lane as usize).or_else(|| self.lanes.other_rows.get(&lane));
+        row.filter(|row| **row != NO_ROW).map(|row| *row as usize)
     }
 
     #[inline]
@@ -60,7 +66,12 @@ impl Table {
     pub fn add(&mut self, lane: u32) -> usize {
         let (lanes, row) = (Arc::make_mut(&mut self.lanes), self.rows.len());
         lanes.by_row.push(lane);
-        lanes.rows.insert(lane, row as u32);
+        if (lane as usize) < LISTED_LANES {
+            lanes.listed_rows.resize(lanes.listed_rows.len().max(lane as usize + 1), NO_ROW);
+            lanes.listed_rows[lane as usize] = row as u32;
+        } else {
+            lanes.other_rows.insert(lane, row as u32);
+        }
         Arc::make_mut(&mut self.rows).push(Totals::ZERO);
         row
     }

@@ -4,7 +4,7 @@
 //! | Step | When | Makes |
 //! |---|---|---|
 //! | [`Trail::push`] | With every epoch | The prices of the last few seconds |
-//! | [`Unsalted::new`] | Before the head is signed | The quotes, their digests and the movers |
+//! | [`Unsalted::new`] | Beside the building of the head | The quotes, their digests and the movers |
 //! | [`Unsalted::sign`], [`Unsalted::check`] | After it | The tree, and [`Quotes`] that may be served |
 //!
 //! The bytes follow from the history alone. A node that has not yet followed [`LONGEST_HORIZON`] epochs derives none.
@@ -29,7 +29,7 @@ use tickproof_core::{Feed, SignedHead, Signer, Stint};
 
 pub use self::attestation::Attestation;
 use self::sheet::Sheet;
-pub(crate) use self::sheet::Unsalted;
+pub(crate) use self::sheet::{Basis, Unsalted};
 pub(crate) use self::trail::{Trading, Trail};
 use self::tree::SaltedTree;
 pub use self::tree::Step;
@@ -118,9 +118,20 @@ impl Unsalted {
         Quotes { sheet: self.sheet.clone(), tree, stint: self.stint, signed: attestation.statements() }
     }
 
+    /// About what one thread takes to hash their tree.
+    pub fn salting_micros(&self) -> usize {
+        SaltedTree::micros(self.digests.len())
+    }
+
     /// Signs them for the epoch that has this `head`.
-    pub fn sign(&self, feed: &Feed, head: &SignedHead, signer: &Signer) -> (Quotes, Attestation) {
-        let (tree, statement) = self.salted(head, Threads::new(SaltedTree::micros(self.digests.len())));
+    pub fn sign(
+        &self,
+        feed: &Feed,
+        head: &SignedHead,
+        signer: &Signer,
+        threads: Threads,
+    ) -> (Quotes, Attestation) {
+        let (tree, statement) = self.salted(head, threads);
         let attestation = Attestation::sign(feed, statement, self.stint, tree.root, signer);
         (self.served(tree, &attestation), attestation)
     }

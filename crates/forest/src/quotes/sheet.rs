@@ -8,7 +8,7 @@ use tickproof_core::proof::totals::Totals;
 use tickproof_core::{Digest, Stint};
 
 use super::movers::Furthest;
-use super::trail::{GROUP_LANES, Moves, Pass, members};
+use super::trail::{GROUP_LANES, Moves, Pass, Trail, members};
 use super::tree::MAX_SLOTS;
 use crate::PAGE_EPOCHS;
 use crate::directory::{Directory, Places};
@@ -118,6 +118,23 @@ fn totals_in(directory: &Directory, lane: u32) -> &Totals {
     &directory.find(lane).expect("a lane that has not just traded is not new").1.totals
 }
 
+/// What quotes need of a state. That is settled once its epoch's trades are added, so they are derived beside the rest.
+pub(crate) struct Basis {
+    edge: u64,
+    trail: Trail,
+    names: Arc<Names>,
+    logs: Logs,
+    stint: Stint,
+}
+
+impl Basis {
+    pub fn of(state: &State) -> Self {
+        let State { end, trail, names, directory, .. } = state;
+        let logs = directory.logs.clone();
+        Self { edge: *end, trail: trail.clone(), names: names.clone(), logs, stint: state.stint() }
+    }
+}
+
 /// All of an edge's quotes that does not depend on the salt.
 pub(crate) struct Unsalted {
     pub(super) sheet: Arc<Sheet>,
@@ -130,13 +147,13 @@ pub(crate) struct Unsalted {
 }
 
 impl Unsalted {
-    /// Those at the edge of `state`, unless it lacks the epochs for that. `before` is the directory at the edge before.
+    /// Those at the edge of `basis`, unless it lacks the epochs for that. `before` is the directory at the edge before.
     /// They are the same with or without the `earlier` ones, which save work if they are of that edge.
-    pub fn new(state: &State, before: &Arc<Directory>, earlier: Option<&Self>) -> Option<Self> {
-        let (trail, edge) = (&state.trail, state.end);
+    pub fn new(basis: &Basis, before: &Arc<Directory>, earlier: Option<&Self>) -> Option<Self> {
+        let (trail, edge) = (&basis.trail, basis.edge);
         let epoch = trail.epoch(0).filter(|_| trail.is_whole(edge))?.clone();
         let earlier = earlier.filter(|it| trail.epoch(1).is_some_and(|own| Arc::ptr_eq(own, &it.epoch)));
-        let (mut builder, mut due) = Builder::new(state, before, earlier);
+        let (mut builder, mut due) = Builder::new(basis, before, earlier);
         for &(lane, next) in &*trail.renamed {
             builder.sheet.slot(lane).into_iter().for_each(|it| builder.sheet.rows[it as usize].next = next);
             due.push(lane);
@@ -149,7 +166,7 @@ impl Unsalted {
             trail.pass(&due, |pass| {
                 let lanes = builder.fetch(pass);
                 for index in members(pass.active()) {
-                    furthest.add(pass.first + index as u32, pass.range(index), &state.names);
+                    furthest.add(pass.first + index as u32, pass.range(index), &basis.names);
                 }
                 builder.add(pass, lanes, hashes);
             });
@@ -162,7 +179,7 @@ impl Unsalted {
         let Builder { mut sheet, digests, mut changes, .. } = builder;
         changes.totals.shrink_to_fit();
         sheet.changes[edge as usize % EDGES] = Arc::new(changes);
-        let (movers, stint) = (furthest.movers(&state.names), state.stint());
+        let (movers, stint) = (furthest.movers(&basis.names), basis.stint);
         Some(Self { sheet: Arc::new(sheet), digests, movers, stint, epoch })
     }
 }
@@ -179,8 +196,8 @@ struct Builder<'a> {
 
 impl<'a> Builder<'a> {
     /// With the rows that can be taken over. Also returns the lanes that have a slot and no such row, but for new ones.
-    fn new(state: &State, before: &'a Arc<Directory>, earlier: Option<&Unsalted>) -> (Self, Vec<u32>) {
-        let (slots, places) = (state.lanes().min(MAX_SLOTS), before.places.clone());
+    fn new(basis: &Basis, before: &'a Arc<Directory>, earlier: Option<&Unsalted>) -> (Self, Vec<u32>) {
+        let (slots, places) = (basis.names.len().min(MAX_SLOTS), before.places.clone());
         let kept = earlier.filter(|it| it.sheet.places.is(&places));
         let (mut rows, mut digests) =
             kept.map(|it| (it.sheet.rows.clone(), it.digests.clone())).unwrap_or_default();
@@ -198,20 +215,20 @@ impl<'a> Builder<'a> {
                 }
             }
         }
-        let same_page = earlier.filter(|_| !(state.end - 1).is_multiple_of(PAGE_EPOCHS));
+        let same_page = earlier.filter(|_| !(basis.edge - 1).is_multiple_of(PAGE_EPOCHS));
         let sheet = Sheet {
-            edge: state.end,
-            names: state.names.clone(),
-            logs: state.directory.logs.clone(),
+            edge: basis.edge,
+            names: basis.names.clone(),
+            logs: basis.logs.clone(),
             places,
             rows,
             changes: earlier
                 .map_or_else(|| [(); EDGES].map(|()| Arc::default()), |it| it.sheet.changes.clone()),
             idle: same_page.map_or(before, |it| &it.sheet.idle).clone(),
         };
-        let last = &sheet.changes[(state.end - 1) as usize % EDGES];
+        let last = &sheet.changes[(basis.edge - 1) as usize % EDGES];
         let changes = Changes {
-            totals: Vec::with_capacity(state.trail.traded()),
+            totals: Vec::with_capacity(basis.trail.traded()),
             bars: Vec::with_capacity(last.bars.len() + last.bars.len() / 8),
         };
         (Self { before, sheet, digests, changes, slots: Vec::with_capacity(slots) }, fresh)

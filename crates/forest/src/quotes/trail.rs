@@ -240,13 +240,14 @@ impl Pass<'_> {
     /// The bars of the lane with this index in the group.
     #[inline]
     pub fn bars(&self, index: usize) -> [Option<Bar>; HORIZONS.len()] {
-        let (mut bar, mut bars) = (Move::NONE.bar, [Some(Move::NONE.bar); HORIZONS.len()]);
-        // Which horizons have trades cannot be foreseen, so nothing branches on it.
+        let (mut bar, mut bars, mut empty) = (Move::NONE.bar, [None; HORIZONS.len()], 0);
+        // Which horizons have trades cannot be foreseen, so this loop does not branch on it.
         for (own, Group { traded, moves }) in bars.iter_mut().zip(&self.horizons) {
             let open = select_unpredictable(traded >> index & 1 == 1, moves[index].bar.open, bar.open);
             bar = Bar { open, ..joined(&moves[index].bar, &bar) };
-            *own = select_unpredictable(bar.low <= bar.high, Some(bar), None);
+            (*own, empty) = (Some(bar), empty + usize::from(bar.low > bar.high));
         }
+        bars[..empty].fill(None);
         bars
     }
 

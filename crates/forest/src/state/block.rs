@@ -241,6 +241,6 @@ impl Step<'_> {
         }
         part.skip_lanes(*len - next, format);
         *lanes = IDLE_LANES.clone();
-        part.hashed()
+        part
     }
 }

@@ -27,7 +27,7 @@ use crate::logs::Logs;
 use crate::market::{Market, Traded};
 use crate::names::Names;
 use crate::patched::pick;
-use crate::quotes::Trail;
+use crate::quotes::{Basis, Trail};
 use crate::store::{PageFile, PageHeader, Part};
 use crate::threads::Threads;
 use crate::{Body, ForestError, GENUINE};
@@ -226,13 +226,14 @@ impl State {
     }
 
     /// The state after one more epoch, its body's digest, and the page that it finishes, if any. `threads` is told how
-    /// much work that is.
-    pub fn next(
+    /// much work that is. `quote` is called beside the last of that, and what it gives comes last.
+    pub fn next<T: Send>(
         &self,
         body: &Body,
         format: Format,
         threads: fn(usize) -> Threads,
-    ) -> Result<(Self, Digest, Option<Finished>), ForestError> {
+        quote: impl FnOnce(Basis) -> T + Send,
+    ) -> Result<(Self, Digest, Option<Finished>, T), ForestError> {
         let (mut next, ends_page) = (self.clone(), (self.end + 1).is_multiple_of(PAGE_EPOCHS));
         let sealed = self.bodies.iter().map(|body| body.bytes().len());
         let (segments, lanes) = self.scratch.activity();
@@ -246,25 +247,38 @@ impl State {
 
         let (mut market, names, places, end) =
             (std::mem::take(&mut next.market), next.names.clone(), next.directory.places.clone(), next.end);
-        let word = next.word;
+        let (word, basis) = (next.word, Basis::of(&next));
         let finish_lanes = || {
-            let sealed = ends_page.then(|| next.seal(&mut scratch, &mut changed, threads));
-            next.rehash(&changed, threads);
-            sealed
+            if !ends_page {
+                next.rehash(&changed, threads);
+                return None;
+            }
+            let (mut parts, counts) = next.seal(&mut scratch, &mut changed, threads);
+            let active = counts.len();
+            let start_page = || {
+                if format == Format::Two {
+                    next.reorder(counts, &mut changed, threads);
+                }
+                next.rehash(&changed, threads);
+            };
+            threads.join(start_page, || Part::hash_all(&mut parts, threads));
+            Some((parts, active))
         };
         let finish_market = || {
             market.append(end, format, &names, (traded, word), threads);
             let entries = ends_page.then(|| market.take_entries(end / PAGE_EPOCHS - 1, format))?;
             Some(Part::entries(entries.iter().map(|entry| &entry[..])))
         };
-        let (part, sealed) = threads.join(finish_market, finish_lanes);
+        // The two that cannot be shared out are begun first.
+        let (quotes, (part, sealed)) =
+            threads.join(|| quote(basis), || threads.join(finish_market, finish_lanes));
         next.market = market;
         let finished = part.zip(sealed).map(|(part, (mut parts, active))| {
             parts.insert(0, part);
             next.finish_page(parts, places, active)
         });
         next.scratch = scratch.into();
-        Ok((next, body_digest, finished))
+        Ok((next, body_digest, finished, quotes))
     }
 
     /// Adds the segments of the epoch after `before`, of which this is a copy, to their lanes. Their leaves are yet to
@@ -336,9 +350,14 @@ impl State {
         Ok(())
     }
 
-    /// Ends the open page of each lane, and gives the lanes their next places. Returns each block's records, and how many
-    /// lanes traded in the page.
-    fn seal(&mut self, scratch: &mut Scratch, changed: &mut Changed, threads: Threads) -> (Vec<Part>, usize) {
+    /// Ends the open page of each lane. Returns each block's records, which are yet to be hashed, and each lane that traded
+    /// in the page with how often.
+    fn seal(
+        &mut self,
+        scratch: &mut Scratch,
+        changed: &mut Changed,
+        threads: Threads,
+    ) -> (Vec<Part>, Vec<(u32, u64)>) {
         for (index, block) in scratch.blocks.iter().enumerate() {
             *changed.of(index) |= block.indices;
         }
@@ -350,14 +369,10 @@ impl State {
             threads.map(runs(&mut steps, Step::traded), Step::seal).into_iter().unzip();
         let (parts, counts) = (parts.into_iter().flatten().collect(), counts.concat());
         scratch.spent = std::mem::take(&mut scratch.blocks);
-        let active = counts.len();
-        if self.format == Format::Two {
-            self.reorder(counts, changed, threads);
-        }
-        if scratch.lanes.len() > 4 * active + BLOCK_LANES {
+        if scratch.lanes.len() > 4 * counts.len() + BLOCK_LANES {
             scratch.lanes = Default::default();
         }
-        (parts, active)
+        (parts, counts)
     }
 
     /// Starts `format` with the next epoch. Each lane's last price comes from its newest span, and its chain is empty.

@@ -111,6 +111,17 @@ impl Past {
         fetch(self.waiting.bytes());
     }
 
+    /// Fetches all that some lanes point to. It follows their peaks side by side, so that the cache misses overlap.
+    pub fn fetch_whole<'a>(pasts: impl Iterator<Item = &'a Self> + Clone) {
+        let mut peaks =
+            Vec::from_iter(pasts.clone().flat_map(|past| past.peaks.newest()).inspect(|it| fetch(*it)));
+        pasts.flat_map(|past| [&past.spans, &past.waiting]).for_each(|carried| fetch(carried.bytes()));
+        while !peaks.is_empty() {
+            peaks.iter().for_each(|peak| peak.fetch_span());
+            peaks.retain_mut(|peak| peak.older.newest().map(|older| *peak = older).is_some());
+        }
+    }
+
     /// Fetches what a copy touches.
     #[inline]
     pub(super) fn fetch_counts(&self) {

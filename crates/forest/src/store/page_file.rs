@@ -2,6 +2,7 @@
 //! epoch's change to it, the tiles, and each lane's record and ladders. If amendments take effect at the page's end,
 //! one more entry holds their notices.
 
+use std::cmp::Reverse;
 use std::io::{self, Read};
 use std::ops::Range;
 use std::sync::OnceLock;
@@ -10,7 +11,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use tickproof_core::codec::{Encoded, Malformed, Put, Reader};
 use tickproof_core::proof::ladder::Axis;
 use tickproof_core::proof::node::PAGE_EPOCHS;
-use tickproof_core::{Digest, Format, MAX_SYMBOLS, Tag};
+use tickproof_core::{Digest, Format, HashInput, MAX_SYMBOLS, Tag};
 
 use super::blocks::Blocks;
 use super::loaded::Growing;
@@ -22,10 +23,12 @@ use crate::Tree;
 use crate::Unavailable;
 use crate::directory::BLOCK_LANES;
 use crate::fetch::fetch;
+use crate::hashes::{GROUP, Hashes};
 use crate::ladder::{Ladder, Of, Stored};
 use crate::links::Links;
 use crate::market::{Tables, tiles_before, tiles_ending};
 use crate::notices::Notices;
+use crate::threads::Threads;
 
 /// One entry for the table at the page's start, and one for each epoch.
 const TABLE_ENTRIES: usize = PAGE_EPOCHS as usize + 1;
@@ -63,7 +66,7 @@ impl PageHeader {
     }
 }
 
-/// The market's entries, or those of one block of lanes. Each part is hashed by the thread that made it.
+/// The market's entries, or those of one block of lanes.
 #[derive(Debug, Default)]
 pub(crate) struct Part {
     bytes: Vec<u8>,
@@ -83,7 +86,7 @@ impl Part {
     pub fn entries<'a>(entries: impl Iterator<Item = &'a [u8]> + Clone) -> Self {
         let mut part = Self::with_capacity(entries.clone().map(<[u8]>::len).sum());
         entries.for_each(|entry| part.put(|out| out.extend_from_slice(entry)));
-        part.hashed()
+        Self { digest: Digest::of(Tag::PageFile, &part.bytes), ..part }
     }
 
     fn put(&mut self, fill: impl FnOnce(&mut Vec<u8>)) {
@@ -92,9 +95,17 @@ impl Part {
         self.lengths.push((self.bytes.len() - start) as u32);
     }
 
-    /// Call this after the last record.
-    pub fn hashed(self) -> Self {
-        Self { digest: Digest::of(Tag::PageFile, &self.bytes), ..self }
+    /// Call this for the blocks' after their last records. Those of about one length are hashed together.
+    pub fn hash_all(parts: &mut [Self], threads: Threads) {
+        let mut parts = Vec::from_iter(parts);
+        parts.sort_unstable_by_key(|part| Reverse(part.bytes.len()));
+        threads.map(parts.chunks_mut(GROUP).collect(), |parts: &mut [&mut Self]| {
+            let mut hashes = Hashes::with_room(parts.iter().map(|part| part.bytes.len()));
+            parts
+                .iter()
+                .for_each(|part| hashes.add(|input| _ = input.put(&[Tag::PageFile as u8]).put(&part.bytes)));
+            parts.iter_mut().zip(hashes.finish()).for_each(|(part, digest)| part.digest = digest);
+        });
     }
 
     /// Passes over lanes that have no trades in the page. Format 1 gives each an empty record.

@@ -65,9 +65,9 @@ pub fn run(rate: u64, symbols: u32, epochs: u64, listed: Option<u32>) -> Result<
         let arriving = (0..).filter(|sent| sent % LOST_ONE_IN > 0).take(needed);
         let pieces = times.of("code", epoch, || Vec::from_iter(arriving.map(|sent| packed.piece(sent))));
         bytes = [bytes[0] + body.bytes().len(), bytes[1] + packed.bytes.len()];
-        let mut tip = forest.view().tip();
-        let mut draft = times.of("build", epoch, || tip.draft(body, Vec::new(), 1))?;
-        times.of("quote", epoch, || tip.quote(&mut draft));
+        let draft = times.of("build", epoch, || forest.view().tip().draft(body, Vec::new(), 1))?;
+        // Nodes free a view only after they have passed the next one on.
+        let earlier = (forest.view(), relay.view());
         let view = times.of("sign", epoch, || forest.sign(draft, signer))?;
         let rest = Parcel::new(view.latest().context("an epoch was added")?.clone()).rest();
         forest.flush()?;
@@ -82,6 +82,7 @@ pub fn run(rate: u64, symbols: u32, epochs: u64, listed: Option<u32>) -> Result<
         times.of("rebuild", epoch, || relay.prepare(ahead.signed()));
         let whole = Parcel::join(ahead.signed().body.clone(), &rest.bytes)?;
         times.of("take the head", epoch, || relay.follow(whole.signed().clone(), keyring))?;
+        times.of("free both views", epoch, || drop(earlier));
         relay.flush()?;
         forest.work_ahead_until(|| None::<()>);
         times.of("between epochs", epoch, || relay.work_ahead_until(|| None::<()>));
