@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::path::Path;
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
@@ -14,14 +14,14 @@ use tickproof_forest::*;
 /// Syncs take no time, so that only the forest's own waits are measured.
 #[derive(Default)]
 struct InstantDisk {
-    first_sync: OnceLock<Instant>,
+    first_sync: Mutex<Option<Instant>>,
     /// Syncs hang while a test holds it.
     gate: Mutex<()>,
 }
 
 impl Disk for InstantDisk {
     fn sync(&self, _: &Path, _: &File) -> io::Result<()> {
-        self.first_sync.get_or_init(Instant::now);
+        self.first_sync.lock().unwrap().get_or_insert_with(Instant::now);
         drop(self.gate.lock());
         Ok(())
     }
@@ -47,6 +47,8 @@ impl Node {
         let delegation = root.delegate(&feed, 1, PublicKey::of(&[3; 32]), Epoch(0), Epoch::MAX);
         let location = Location { dir: dir.path().into(), disk: disk.clone() };
         let forest = Forest::create(location, feed, Retention::FOR_EVER).unwrap();
+        // A new folder syncs the record of its history.
+        disk.first_sync.lock().unwrap().take();
         Self { forest, signer: Signer::new(&[3; 32], delegation).unwrap(), disk, _dir: dir }
     }
 
@@ -75,7 +77,7 @@ fn nodes_sync_a_page_unasked_and_at_different_times() {
         Instant::now()
     });
     eventually(|| nodes.iter().all(|node| node.forest.durable().unwrap() == Epoch(PAGE_EPOCHS)));
-    let delay = |(node, ended): (&Node, Instant)| *node.disk.first_sync.get().unwrap() - ended;
+    let delay = |(node, ended): (&Node, Instant)| node.disk.first_sync.lock().unwrap().unwrap() - ended;
     let mut delays: Vec<_> = nodes.iter().zip(ended).map(delay).collect();
     delays.sort();
     // Sixteen draws from 2.4 s lie this close less than once in a billion runs.
