@@ -103,7 +103,7 @@ fn pages_are_added_while_a_sync_that_was_put_off_hangs() {
     let disk = node.disk.clone();
     let gate = disk.gate.lock();
     node.add_page();
-    eventually(|| disk.first_sync.get().is_some());
+    eventually(|| disk.first_sync.lock().unwrap().is_some());
     let growing = thread::spawn(move || {
         (0..5).for_each(|_| node.add_page());
         node

@@ -112,20 +112,19 @@ kernel!(
     #[inline]
     fn rounds(_simd: Avx512, state: [__m512i; 8], words: [__m512i; 16]) -> [__m512i; 8] {
         let ([mut a, mut b, mut c, mut d, mut e, mut f, mut g, mut h], mut w) = (state, words);
-        // Each round waits for the one before, and meanwhile makes the word for the sixteenth after it.
+        // Each round waits for the one before, and its word is made meanwhile.
         macro_rules! round(($first:literal + $t:literal) => {
-            let sum0 = logic::<XOR>(rotate::<2>(a), rotate::<13>(a), rotate::<22>(a));
-            let sum1 = logic::<XOR>(rotate::<6>(e), rotate::<11>(e), rotate::<25>(e));
-            let t1 = add(add(add(h, add(w[$t], splat(K[$first + $t].cast_signed()))), logic::<CH>(e, f, g)), sum1);
-            let t2 = add(sum0, logic::<MAJ>(a, b, c));
-            (a, b, c, d, e, f, g, h) = (add(t1, t2), a, b, c, add(d, t1), e, f, g);
-
-            if $first < 48 {
+            if $first > 0 {
                 let (x, y) = (w[($t + 1) % 16], w[($t + 14) % 16]);
                 let sigma0 = logic::<XOR>(rotate::<7>(x), rotate::<18>(x), shift::<3>(x));
                 let sigma1 = logic::<XOR>(rotate::<17>(y), rotate::<19>(y), shift::<10>(y));
                 w[$t] = add(add(w[$t], sigma0), add(w[($t + 9) % 16], sigma1));
             }
+            let sum0 = logic::<XOR>(rotate::<2>(a), rotate::<13>(a), rotate::<22>(a));
+            let sum1 = logic::<XOR>(rotate::<6>(e), rotate::<11>(e), rotate::<25>(e));
+            let t1 = add(add(add(h, add(w[$t], splat(K[$first + $t].cast_signed()))), logic::<CH>(e, f, g)), sum1);
+            let t2 = add(sum0, logic::<MAJ>(a, b, c));
+            (a, b, c, d, e, f, g, h) = (add(t1, t2), a, b, c, add(d, t1), e, f, g);
         });
         // With constant indices the words stay in registers.
         macro_rules! sixteen_rounds(($first:literal: $($t:literal)+) => { $(round!($first + $t);)+ });
