@@ -65,8 +65,9 @@ impl Crowd {
         world.options.choice = Choice::Spread;
         world.set_transport(setup.transport);
         (setup.prepare)(&mut world);
-        // Like a relay's own, the demand is what the crowd takes while no result is merged or lingers.
-        (0..setup.relays).for_each(|relay| world.conduct(relay).has_slow_clock = true);
+        // Like a relay's own, the demand is what the crowd takes while no result is merged or lingers. That of an
+        // audience is what it really takes.
+        (0..setup.relays).for_each(|relay| world.conduct(relay).has_slow_clock = !setup.is_audience);
         world.run(history_ms);
         let audience = setup.is_audience.then(|| Audience::new(market.clone()));
         let (mix, demand) = (Mix::new(market, ms(history_ms)), Usage::default());

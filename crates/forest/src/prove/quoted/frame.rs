@@ -105,6 +105,12 @@ impl Frame {
         order.dedup_by_key(|key| *key >> 32);
         slots.clear();
         slots.extend(order.iter().map(|key| (key >> 32) as u32));
+        // Those of a live update have been fetched with its batch.
+        for key in order.iter().filter(|_| quotes.edge() < view.end().0) {
+            let Wanted { lane, age, .. } = wanted[*key as usize & (i32::MAX as usize)];
+            pieces.fetch(view, quotes, lane, age);
+            quotes.fetch_path((key >> 32) as u32);
+        }
         codes.clear();
         nodes.clear();
         let mut opened = 0;

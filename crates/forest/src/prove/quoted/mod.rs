@@ -37,7 +37,7 @@ impl Scratch {
         let Some(quotes) = view.quotes(view.end().0) else { return };
         for stream in streams.iter().filter(|stream| stream.holding == Holding::Totals) {
             for &(lane, _) in stream.lanes.known().iter().take(MAX_LANES) {
-                self.pieces.fetch(lane, (quotes.edge() - stream.known) as u16);
+                self.pieces.fetch(view, quotes, lane, (quotes.edge() - stream.known) as u16);
                 quotes.slot(lane).inspect(|slot| quotes.fetch_path(*slot));
             }
         }

@@ -10,6 +10,8 @@ use crate::quotes::Quotes;
 
 /// How many pieces are kept: half a megabyte, and more than the lanes that many subscribers share.
 const ENTRIES: usize = 1 << 13;
+/// The same for older edges, once somebody catches up. A crowd that has missed seconds asks for those of dozens of edges.
+const OLD_ENTRIES: usize = 1 << 16;
 /// Nearly all pieces are shorter.
 const PIECE_BYTES: usize = 41;
 
@@ -32,8 +34,8 @@ pub(super) struct Pieces(Vec<Entry>);
 
 impl Pieces {
     #[inline]
-    pub fn fetch(&self, lane: u32, age: u16) {
-        self.0.get(place(lane, age)).inspect(|entry| fetch(*entry));
+    pub fn fetch(&self, view: &View, quotes: &Quotes, lane: u32, age: u16) {
+        self.0.get(place(view, quotes, lane, age)).inspect(|entry| fetch(*entry));
     }
 
     /// Appends a lane's leaf. If the subscriber holds the lane, `base` is the age of that and its number in the frame.
@@ -48,7 +50,7 @@ impl Pieces {
     ) {
         let salt = quotes.signed(true, false).statement.salt.expect("it was asked for");
         if let Some((age, number)) = base
-            && let Some(entry) = self.0.get(place(lane, age))
+            && let Some(entry) = self.0.get(place(view, quotes, lane, age))
             && (entry.lane, entry.age, entry.salt) == (lane, age, salt)
         {
             out.put_varint(u64::from(number) + 1);
@@ -71,16 +73,24 @@ impl Pieces {
         out.put_blob(quote.bars);
 
         let mut entry = Entry { salt, lane, age: 0, length: 0, bytes: [0; PIECE_BYTES] };
-        self.0.resize(ENTRIES, entry);
+        let place = place(view, quotes, lane, age);
+        if place >= self.0.len() {
+            self.0.resize(ENTRIES + if place < ENTRIES { 0 } else { OLD_ENTRIES }, entry);
+        }
         if let Some(bytes) = entry.bytes.get_mut(..out.len() - start) {
             bytes.copy_from_slice(&out[start..]);
-            self.0[place(lane, age)] = Entry { age, length: (out.len() - start) as u8, ..entry };
+            self.0[place] = Entry { age, length: (out.len() - start) as u8, ..entry };
         }
     }
 }
 
-/// Busy lanes have low numbers, so each age starts far from the next.
+/// Busy lanes have low numbers, so each age starts far from the next, and so does each older edge.
 #[inline]
-fn place(lane: u32, age: u16) -> usize {
-    (lane as usize + usize::from(age) * 1543) % ENTRIES
+fn place(view: &View, quotes: &Quotes, lane: u32, age: u16) -> usize {
+    let place = lane as usize + usize::from(age) * 1543;
+    if quotes.edge() >= view.end().0 {
+        place % ENTRIES
+    } else {
+        ENTRIES + place.wrapping_add((quotes.edge() as usize).wrapping_mul(40_503)) % OLD_ENTRIES
+    }
 }
