@@ -239,11 +239,7 @@ libfuzzer_sys::fuzz_target!(|input: (u8, bool, bool, Vec<Step>)| {
     let relay = |_| {
         let config =
             relay::Config { feed, limits: Default::default(), census: Arc::default(), seed: [1; 32] };
-        let proving = tickproof_proving::Config {
-            feed,
-            lowest_serial: 0,
-            query_bytes_per_second: 2 << 20,
-        };
+        let proving = tickproof_proving::Config { feed, lowest_serial: 0, query_bytes_per_second: 2 << 20 };
         Relay::new(config, Proving::new(proving), 0)
     };
     let options = Options {

@@ -27,6 +27,19 @@ pub const QUERIES: [&str; 15] = [
     "SELECT symbol, count FROM trades WHERE side = 'buy' GROUP BY symbol WINDOW 10s EVERY 500ms",
     "SELECT open, high, low, close FROM trades WHERE symbol = 'B' AND qty >= 7 WINDOW 10s",
 ];
+/// About [`calm_history`]: lists that quotes prove at each step that has a bar, and alerts that movers or quotes do.
+pub const LISTS_AND_ALERTS: [&str; 10] = [
+    "SELECT symbol, last, volume FROM trades WHERE symbol IN ('A', 'C', 'D1', 'NONE') GROUP BY symbol WINDOW 1h EVERY 1s",
+    "SELECT symbol, open, high, low FROM trades WHERE symbol IN ('C', 'D2') GROUP BY symbol WINDOW 10s EVERY 1s",
+    "SELECT * FROM trades WHERE symbol = 'D3' AND price > 6000 WINDOW 10s",
+    "SELECT count FROM trades WHERE symbol = 'A' AND price > 102 WINDOW 10s",
+    "SELECT open, high, low, close FROM amended_trades WHERE symbol = 'B' WINDOW 10s",
+    "SELECT open, high, low, prev_close FROM trades WHERE symbol = 'B' SINCE EACH 3s EVERY 500ms",
+    "SELECT high, low FROM trades WHERE symbol IN ('A', 'D4') WINDOW 10s EVERY 2s",
+    "SELECT symbol, open, volume FROM trades WHERE symbol IN ('A', 'D5') GROUP BY symbol WINDOW 10s EVERY 5s",
+    "SELECT count, vwap FROM trades WHERE symbol = 'D6' WINDOW 9s EVERY 300ms",
+    "SELECT * FROM trades WHERE symbol IN ('D7', 'D8') AND price < 4990 WINDOW 1s EVERY 200ms",
+];
 pub const TARGET: &str = "B";
 
 /// Where a lie is told: an epoch that the update is about, and the heads before and of that update.
@@ -74,7 +87,19 @@ pub fn busy_history() -> Vec<Trade> {
     let more = MOMENTS.iter().flat_map(|Moment { epoch, .. }| {
         (0..20).map(move |n| format!("{epoch}+150 {TARGET} 101 {} buy", 1 + n % 9))
     });
-    let mut all = [history(), trades(&Vec::from_iter(busy.chain(more)))].concat();
+    with_history(busy.chain(more))
+}
+
+/// The first with forty more symbols, whose prices hardly move.
+pub fn calm_history() -> Vec<Trade> {
+    let traded = (0..EPOCHS)
+        .flat_map(|epoch| (0..40).map(move |n| (epoch, n)))
+        .filter(|(epoch, n)| epoch % (n + 1) == 0);
+    with_history(traded.map(|(epoch, n)| format!("{epoch}+200 D{n} {}.25 3 buy", 5000 + (epoch + n) % 7)))
+}
+
+fn with_history(lines: impl Iterator<Item = String>) -> Vec<Trade> {
+    let mut all = [history(), trades(&Vec::from_iter(lines))].concat();
     all.sort_by_key(|trade| trade.time_ns);
     (1..).zip(&mut all).for_each(|(seq, trade)| trade.seq = Seq(seq));
     all

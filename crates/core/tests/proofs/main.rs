@@ -35,6 +35,7 @@ mod places;
 mod prefixes;
 mod properties;
 mod quoted_bundles;
+mod quoted_frames;
 mod random;
 mod recordings;
 mod retention;

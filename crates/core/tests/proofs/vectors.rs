@@ -5,10 +5,13 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
-use tickproof_core::evidence::{Bundle, Claim, Evidence};
+use tickproof_core::evidence::{Anchor, Bundle, Claim, Evidence};
 use tickproof_core::{Answer, Epoch, Feed, Keyring, Query, Rejection, Subscription};
 
-use crate::history::{EPOCHS, FIRST, QUERIES, amended_queries, amendments, busy_history, history};
+use crate::history::{
+    EPOCHS, FIRST, LISTS_AND_ALERTS, QUERIES, amended_queries, amendments, busy_history, calm_history,
+    history,
+};
 use crate::random;
 use crate::sources::two_lapses;
 use crate::stored::stored;
@@ -18,6 +21,9 @@ use crate::world::{World, bundle, offer_bundle};
 struct Case {
     feed: Feed,
     query: String,
+    /// The queries with the numbers from 1 on.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    also: Vec<String>,
     first: Epoch,
     steps: Vec<Step>,
 }
@@ -63,11 +69,39 @@ fn case(world: &World, query: &str) -> Case {
     }
     let [client] = clients;
     client.assert_exact();
-    Case { feed: world.feed, query: query.to_owned(), first: Epoch(FIRST), steps }
+    Case { feed: world.feed, query: query.to_owned(), also: Vec::new(), first: Epoch(FIRST), steps }
+}
+
+/// A bundle at each epoch that has one, and a lie before every fifth.
+fn quoted_case(world: &World, queries: &[&str]) -> Case {
+    let mut clients = Vec::from_iter(queries.iter().map(|query| world.subscribe(query, FIRST)));
+    clients.iter_mut().for_each(|client| client.read_quotes(true));
+    let (mut subscriptions, mut steps) =
+        (Vec::from_iter(clients.iter().map(|it| it.subscription.clone())), Vec::new());
+    let step = queries.iter().map(|query| world.oracle.step(query).unwrap()).max().unwrap();
+    for view in &world.views[FIRST as usize..=(FIRST + step.max(12)) as usize] {
+        while clients.iter().any(|client| client.subscription.due() < view.end()) {
+            let mut frames = Vec::new();
+            Evidence::Delegation(view.latest().unwrap().delegation).encode(&mut frames);
+            frames.extend(bundle(view, &mut clients, usize::MAX));
+            if steps.len() % 5 == 1 && Bundle::new(&frames).count() == 2 {
+                let mut frames = frames.clone();
+                let middle = frames.len() - 20;
+                frames[middle] ^= 1;
+                steps.push(Step { frames, results: None });
+            }
+            offer_bundle(&frames, &mut clients, &mut world.keyring()).unwrap();
+            let answers = receive(&mut subscriptions, &mut world.keyring(), &frames).unwrap();
+            steps.push(Step { frames, results: Some(json(&answers)) });
+        }
+    }
+    clients.iter().for_each(|client| client.assert_exact());
+    let also = queries[1..].iter().map(|query| query.to_string()).collect();
+    Case { feed: world.feed, query: queries[0].to_owned(), also, first: Epoch(FIRST), steps }
 }
 
 fn receive(
-    subscription: &mut Subscription,
+    subscriptions: &mut [Subscription],
     keyring: &mut Keyring,
     frames: &[u8],
 ) -> Result<Vec<Answer>, Rejection> {
@@ -75,10 +109,15 @@ fn receive(
     for claim in Bundle::new(frames) {
         match claim? {
             Claim::Delegation(delegation) => keyring.admit(&delegation)?,
-            Claim::Update { anchor, update, .. } => match subscription.accept(keyring, &anchor, &update) {
-                Err(Rejection::Disturbed) => {}
-                outcome => answers.extend(outcome?),
-            },
+            Claim::Update { anchor, update, .. } => {
+                if let Anchor::Quoted(frame) = &anchor {
+                    frame.restore(|id| subscriptions.get(id as usize));
+                }
+                match subscriptions[update.id as usize].accept(keyring, &anchor, &update) {
+                    Err(Rejection::Disturbed) => {}
+                    outcome => answers.extend(outcome?),
+                }
+            }
             Claim::Time { .. } | Claim::Standing(_) => panic!("a step has only a delegation and updates"),
         }
     }
@@ -103,6 +142,26 @@ fn stored_updates_verify_to_the_stored_results() {
     });
 }
 
+#[test]
+fn stored_quotes_verify_to_the_stored_results() {
+    verify_stored("v2/quotes.jsonl", || {
+        let (trades, stints) = (calm_history(), [0..3, FIRST + 4..FIRST + 6]);
+        let amended = World::with_amendments(
+            random::feed(),
+            &trades,
+            EPOCHS,
+            0,
+            &[(1, 0)],
+            &stints,
+            &amendments(&trades),
+        );
+        let watched = World::watched(&trades, EPOCHS, two_lapses());
+        let alone = LISTS_AND_ALERTS.map(|query| quoted_case(&amended, &[query]));
+        let together = [&amended, &watched].map(|world| quoted_case(world, &LISTS_AND_ALERTS[..4]));
+        alone.iter().chain(&together).map(|case| serde_json::to_string(case).unwrap() + "\n").collect()
+    });
+}
+
 /// Busy enough for a cut and for ladders.
 fn busy_cases(stints: &[Range<u64>]) -> String {
     let world = World::signed_by(random::feed(), &busy_history(), EPOCHS, 0, &[(1, 0)], stints);
@@ -117,11 +176,14 @@ fn verify_stored(name: &str, lines: impl FnOnce() -> String) {
     let path = stored(name, |path| fs::write(path, lines()).unwrap());
     let text = fs::read_to_string(path).unwrap();
     assert!(text.lines().count() >= 10);
-    for Case { feed, query, first, steps } in text.lines().map(|line| serde_json::from_str(line).unwrap()) {
-        let mut subscription = Subscription::new(&feed, &query.parse().unwrap(), first).unwrap();
+    for Case { feed, query, also, first, steps } in
+        text.lines().map(|line| serde_json::from_str(line).unwrap())
+    {
+        let subscribe = |query: &String| Subscription::new(&feed, &query.parse().unwrap(), first).unwrap();
+        let mut subscriptions = Vec::from_iter([&query].into_iter().chain(&also).map(subscribe));
         let keyring = &mut Keyring::new(feed, 0);
         for Step { frames, results } in steps {
-            let answers = receive(&mut subscription, keyring, &frames);
+            let answers = receive(&mut subscriptions, keyring, &frames);
             assert_eq!(answers.as_deref().map(json).ok(), results, "{query}: {:?}", answers.as_ref().err());
         }
     }

@@ -29,6 +29,39 @@ fn list(symbols: &[String], when: &str) -> String {
     format!("SELECT symbol, last, prev_close, high, low, volume {from} GROUP BY symbol {when}")
 }
 
+/// The bytes that the subscriber gets in the next five seconds.
+fn bytes_of_five_seconds(world: &mut World) -> u64 {
+    let bytes =
+        |world: &World| world.users[0].subscriber.stats(world.users[0].clock(world.now())).counts.bytes;
+    let before = bytes(world);
+    world.run(5000);
+    bytes(world) - before
+}
+
+#[test]
+fn an_edit_costs_only_the_symbols_that_were_added() {
+    let (mut world, symbols) = market(100_000);
+    let mut query = world.subscribe(0, &list(&symbols[..20], TODAY), Start::Now);
+    let [joining, steady] = [(); 2].map(|()| bytes_of_five_seconds(&mut world));
+    assert!(joining > 3 * steady, "{joining} {steady}");
+    for (edit, removes_first) in [(1..21, false), (2..22, true), (2..21, true), (2..22, false)] {
+        world.run(330);
+        removes_first.then(|| world.unsubscribe(0, query));
+        let old = std::mem::replace(&mut query, world.subscribe(0, &list(&symbols[edit], TODAY), Start::Now));
+        (!removes_first).then(|| world.unsubscribe(0, old));
+        let editing = bytes_of_five_seconds(&mut world);
+        assert!(editing < steady + (joining - steady) / 6, "{editing} beside {joining} and {steady}");
+        assert_eq!(world.users[0].results(query.0).len(), 5);
+    }
+    assert_safe(&world);
+    assert!(never_stale(&world));
+    assert!(
+        world.users[0].events.iter().all(|(_, event)| event.query().is_none_or(|query| !query.is_check()))
+    );
+    // No part is still served.
+    assert!(bytes_of_five_seconds(&mut world) < steady * 11 / 10);
+}
+
 #[test]
 fn an_edited_list_tells_of_all_its_symbols_that_have_never_traded() {
     let (mut world, symbols) = market(10_000);
