@@ -7,6 +7,7 @@ use tickproof_core::evidence::{Anchor, Bundle, Claim, Method};
 use tickproof_core::{Epoch, Price, Qty, Rejection, Seq, Side, Trade, TradeKind};
 use tickproof_forest::{Stream, View};
 
+use crate::history::{self, busy_history};
 use crate::properties::Seed;
 use crate::random;
 use crate::sources::random_lags;
@@ -242,4 +243,32 @@ fn a_lane_that_two_queries_share_is_sent_once_and_quotes_halve_the_bytes() {
     };
     assert_eq!(bytes(&[LIST, SYMBOL], true), bytes(&[LIST], true) + 2);
     assert!(2 * bytes(&[LIST, SYMBOL], true) < bytes(&[LIST, SYMBOL], false));
+}
+
+/// The bytes of a query from the epoch `first` on, without quotes and with them.
+fn bytes_by_each(world: &World, query: &str, first: u64) -> [usize; 2] {
+    [false, true].map(|reads_quotes| {
+        let mut client = [world.subscribe(query, 66)];
+        client[0].read_quotes(reads_quotes);
+        let bytes =
+            Vec::from_iter(world.views.iter().map(|view| take_bundles(view, &mut client, usize::MAX)));
+        bytes[first as usize..].iter().sum()
+    })
+}
+
+#[test]
+fn a_list_returns_to_the_directory_when_the_market_falls_asleep() {
+    let mut trades = calm();
+    trades.retain(|trade| trade.time_ns < random::feed().start_ns(Epoch(100)));
+    let world = World::stamped(&trades, EPOCHS);
+    let ([directory, quoted], asleep) = (bytes_by_each(&world, LIST, 0), bytes_by_each(&world, LIST, 150));
+    assert!(quoted != directory && asleep[0] == asleep[1], "{asleep:?}");
+}
+
+#[test]
+fn a_busy_symbol_stays_under_its_signed_node() {
+    let world = World::stamped(&busy_history(), history::EPOCHS);
+    let [directory, quoted] =
+        bytes_by_each(&world, "SELECT vwap FROM trades WHERE symbol = 'B' WINDOW 3s", 0);
+    assert!(quoted <= directory, "{quoted} B for {directory} B");
 }

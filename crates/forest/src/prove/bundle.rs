@@ -22,7 +22,7 @@ const FEW_STREAMS: usize = 16;
 
 /// Up to this many updates that are due together each go under their own signed node, if they have one. That spares
 /// each about 250 bytes of paths, and costs its subscriber a signature's check. More share most of their paths.
-const MAX_SIGNATURES: usize = 8;
+pub(super) const MAX_SIGNATURES: usize = 8;
 
 /// More than most bundles have.
 const USUAL_LEAVES: usize = 64;

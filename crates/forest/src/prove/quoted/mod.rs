@@ -1,8 +1,9 @@
 //! Updates by quotes and movers. All of a subscriber's queries that come to one edge share a frame.
 //!
-//! [`step`] decides how far they take each stream, [`frame`] writes a frame, and [`pieces`] keeps each lane's bytes for
+//! [`step`] decides how far they can take each stream, [`choice`] whether they should, [`frame`] writes a frame, and [`pieces`] keeps each lane's bytes for
 //! the next subscriber. What they cannot prove is left due, for the directory. See `journal/quoted-bundles.md`.
 
+mod choice;
 mod frame;
 mod pieces;
 mod step;
@@ -57,6 +58,7 @@ impl Prover {
     ) -> u32 {
         let steps = streams.iter_mut().map(|(_, stream)| stream.quoted_step(view));
         let (mut steps, mut updates) = (SmallVec::<[_; USUAL_STREAMS]>::from_iter(steps), 0);
+        choice::leave_to_directory(view, streams, &mut steps);
         while let Some(quotes) = steps.iter().flatten().map(|step| step.quotes).min_by_key(|it| it.edge())
             && (updates == 0 || out.len() < full_at)
         {
