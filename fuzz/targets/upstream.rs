@@ -6,13 +6,14 @@ use std::sync::Arc;
 use arbitrary::Arbitrary;
 use tickproof_core::codec::Encoded;
 use tickproof_core::{Epoch, Keyring};
-use tickproof_forest::{Checkpoint, FileId, Forest, Kind, Retention, SignedEpoch};
+use tickproof_forest::{Attestation, Checkpoint, FileId, Forest, Kind, Retention, SignedEpoch};
 use tickproof_fuzz::{EPOCHS, Edit, SCENE, edited};
 
 #[derive(Arbitrary, Debug)]
 enum Target {
     Epoch,
     Body,
+    Attestation,
     Checkpoint,
     File { trades: bool },
 }
@@ -27,7 +28,17 @@ libfuzzer_sys::fuzz_target!(|input: (Target, u8, Vec<Edit>)| {
         assert_eq!(signed == *genuine, before.follow(Arc::new(signed), keyring).is_ok());
     };
     match target {
-        Target::Epoch => _ = SignedEpoch::from_bytes(&edited(&genuine.to_bytes(), &edits)).map(follow),
+        Target::Epoch => {
+            if let Ok(signed) = SignedEpoch::from_bytes(&edited(&genuine.to_bytes(), &edits)) {
+                follow(SignedEpoch { attestation: genuine.attestation.clone(), ..signed });
+            }
+        }
+        Target::Attestation => {
+            let bytes = genuine.attestation.as_deref().map(Attestation::to_bytes).unwrap_or_default();
+            if let Ok(attestation) = Attestation::from_bytes(&edited(&bytes, &edits)) {
+                follow(SignedEpoch { attestation: Some(Arc::new(attestation)), ..(*genuine).clone() });
+            }
+        }
         Target::Body => {
             follow(SignedEpoch { body: edited(genuine.body.bytes(), &edits).into(), ..(*genuine).clone() })
         }

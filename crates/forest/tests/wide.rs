@@ -10,8 +10,8 @@ const LISTED: u64 = 6000;
 const PAGES: u64 = 18;
 /// From a build that sealed every lane at the page's end, and made each digest singly.
 const LAST_HEAD: &str = "79c2b5c5f46d7052ba126d539d36a7e10a45b1c7fbca00ce0775e5682da84394";
-/// The digest of the first three pages' attestations.
-const ATTESTATIONS: &str = "73218e2572ee2de370e557c13d69daa191dc8d1c411125481c718c07c95e6877";
+/// The digest of the first three pages' movers and highest nodes over quotes.
+const QUOTES: &str = "0b90fbdedc6cefd0f0f6957cd9ce75036facffec9c45e3c8a5e51c09d0d48acf";
 
 fn mixed(number: u64) -> u64 {
     (number.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 29).wrapping_mul(0xbf58_476d_1ce4_e5b9) >> 16
@@ -80,9 +80,15 @@ fn quotes_and_movers_are_those_that_release_0_6_0_signs() {
     let (mut forest, mut trades) = (Forest::create(&dir, feed, Retention::FOR_EVER).unwrap(), 0);
     for epoch in 0..3 * PAGE_EPOCHS {
         let body = batch(epoch, trades + 1).index(&feed, Epoch(epoch));
-        let signed = forest.extend(body, Vec::new(), &signer).unwrap().latest().unwrap().clone();
-        all.put(&signed.attestation.as_ref().unwrap().to_bytes());
-        trades = signed.details.trade_count;
+        let view = forest.extend(body, Vec::new(), &signer).unwrap();
+        let quotes = view.quotes(epoch + 1).unwrap();
+        all.put(&quotes.signed(false, true).statement.movers.as_ref().unwrap().to_bytes());
+        quotes.walk(&[0], &mut |step| {
+            if let Step::Sibling(node) = step {
+                all.put(node);
+            }
+        });
+        trades = view.latest().unwrap().details.trade_count;
     }
-    assert_eq!(format!("{:?}", all.finish()), ATTESTATIONS);
+    assert_eq!(format!("{:?}", all.finish()), QUOTES);
 }

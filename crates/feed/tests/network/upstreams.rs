@@ -37,6 +37,15 @@ fn a_chain_of_relays_rebuilds_every_epoch_in_order() {
 }
 
 #[test]
+fn the_signatures_of_quotes_reach_the_end_of_a_chain_of_relays() {
+    let exchange = Exchange::small(1);
+    let first = Relay::of(&exchange, &[]);
+    let second = Relay::of(&exchange, &[&first.address]);
+    eventually("both serve quotes", || [&first, &second].iter().all(|it| it.metric("quoted_epochs") >= 5.0));
+    assert_eq!((first.metric("misquoted_epochs"), second.metric("misquoted_epochs")), (0.0, 0.0));
+}
+
+#[test]
 fn a_burst_of_epochs_and_then_silence_leaves_no_relay_behind() {
     let exchange = Exchange::small(1);
     let first = Relay::of(&exchange, &[]);

@@ -9,7 +9,7 @@ use tickproof_feed::Fork;
 use tickproof_feed::receiver::{Fault, Output, Receiver, Transmit};
 use tickproof_feed::wire::{
     Beat, Channel, KeyedHead, Label, Lack, MAX_EPOCH_BYTES, MAX_REST_BYTES, Parcel, Portion, Reply, Request,
-    Time, pack,
+    Time, pack, unpack,
 };
 use tickproof_forest::SignedEpoch;
 
@@ -143,6 +143,26 @@ fn no_changed_byte_of_an_epoch_is_taken_and_the_genuine_one_then_is() {
         relay.hears(0, Reply::Epoch(Epoch(0).into(), pack(&bytes))).caught_a_lie();
         assert_eq!(relay.is_sent(1, &exchange.epochs).taken, [0]);
     }
+}
+
+#[test]
+fn an_attestation_travels_behind_what_older_nodes_read_and_a_changed_one_is_a_lie() {
+    let (exchange, genuine) = (history(1), Exchange::attested());
+    let (parcel, plain) =
+        (Parcel::new(genuine.clone()), SignedEpoch { attestation: None, ..(*genuine).clone() });
+    let (whole, rest) = (parcel.packed().bytes.clone(), parcel.rest().bytes.clone());
+    assert_eq!(<Parcel>::read(whole.clone()).unwrap().signed(), &genuine);
+    assert_eq!(Parcel::join(genuine.body.clone(), &rest).unwrap().signed(), &genuine);
+    // This is all that release 0.5.0 does with either.
+    for packed in [&whole, &rest] {
+        assert_eq!(SignedEpoch::from_bytes(&unpack(packed, 1000).unwrap()).unwrap(), plain);
+    }
+    let start = whole.len() - genuine.attestation.as_ref().unwrap().to_bytes().len();
+    for at in start..whole.len() {
+        let changed = [&whole[..at], &[whole[at] ^ 1], &whole[at + 1..]].concat();
+        Relay::new(&exchange).hears(0, Reply::Epoch(Epoch(0).into(), changed.into())).caught_a_lie();
+    }
+    assert_eq!(Relay::new(&exchange).hears(0, Reply::Epoch(Epoch(0).into(), whole)).taken, [0]);
 }
 
 #[test]

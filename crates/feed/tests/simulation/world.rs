@@ -53,6 +53,11 @@ impl Exchange {
         Self { feed: FIRST.0, signer: signer(&FIRST.0, 5), epochs: Vec::new() }
     }
 
+    /// An epoch 0 without trades, whose quotes are signed.
+    pub fn attested() -> Arc<SignedEpoch> {
+        FIRST.1.clone()
+    }
+
     pub fn keyring(&self) -> Keyring {
         Keyring::new(self.feed, 5)
     }

@@ -163,8 +163,10 @@ pub(crate) struct Quoted {
     pub outcome: Quoting,
     /// Those of its own edge, on which the next are built.
     pub newest: Option<Arc<Unsalted>>,
-    /// By rising edge, and all of one key and stint. A subscriber that has met those refuses older ones.
+    /// By rising edge.
     served: VecDeque<Arc<Quotes>>,
+    /// The key and the stint of its newest epoch.
+    signer: (u32, Stint),
     bytes: usize,
 }
 
@@ -181,20 +183,25 @@ impl Quoted {
         let bytes = |quotes: &Quotes| quotes.sheet.memory_bytes() + quotes.tree.memory_bytes();
         self.bytes += quotes.as_ref().map_or(0, bytes);
         self.served.extend(quotes.map(Arc::new));
-        let is_current = |old: &Quotes| {
-            (old.signed[0].statement.serial, old.stint) == (head.head.serial, stint)
-                && old.edge() + MAX_EDGES as u64 > head.head.epoch.0 + 1
-        };
-        while let Some(old) = self.served.pop_front_if(|old| self.bytes > MAX_BYTES || !is_current(old)) {
+        self.signer = (head.head.serial, stint);
+        let is_old = |old: &Quotes| old.edge() + MAX_EDGES as u64 <= head.head.epoch.0 + 1;
+        while let Some(old) = self.served.pop_front_if(|old| self.bytes > MAX_BYTES || is_old(old)) {
             self.bytes -= bytes(&old);
         }
     }
 }
 
 impl View {
-    /// The quotes of one of the last edges, if they may be served.
+    /// The quotes of one of the last edges, if they may be served. They must have the newest key and stint, since a
+    /// subscriber that has met those refuses older ones.
     #[inline]
     pub fn quotes(&self, edge: u64) -> Option<&Quotes> {
+        self.held_quotes(edge).filter(|it| (it.signed[0].statement.serial, it.stint) == self.quoted.signer)
+    }
+
+    /// The same whoever signed them, for an update that builds on them.
+    #[inline]
+    pub fn held_quotes(&self, edge: u64) -> Option<&Quotes> {
         let served = &self.quoted.served;
         let age = usize::try_from(served.back()?.edge().checked_sub(edge)?).ok()?;
         // Only edges without quotes make it lie later than its age says.

@@ -229,6 +229,7 @@ fn a_relay_derives_the_same_whenever_it_started_and_whatever_it_was_not_given() 
         let view = exchange.sign(body);
         exchange.check(&view, view.quotes(epoch + 1).unwrap());
         assert_eq!(view.quotes(epoch).is_none(), [0, 150, 180].contains(&epoch));
+        assert_eq!(view.held_quotes(epoch).is_none(), epoch == 0);
         for (nth, (start, relay, keyring)) in (0..).zip(&mut relays) {
             let (signed, is_given) = (view.latest().unwrap(), nth % 2 == 0 || epoch % 23 > 2);
             let attestation = signed.attestation.clone().filter(|_| is_given);

@@ -59,7 +59,7 @@ impl Pieces {
             return out.truncate(out.len() - PIECE_BYTES + usize::from(entry.length));
         }
         let quote = quotes.quote(lane).expect("it has a slot");
-        let held = base.and_then(|(age, _)| view.quotes(quotes.edge() - u64::from(age))?.quote(lane));
+        let held = base.and_then(|(age, _)| view.held_quotes(quotes.edge() - u64::from(age))?.quote(lane));
         let is_alike = |held: &Quote<'_>| {
             (held.name.is_fenced, held.next, held.amended_at)
                 == (quote.name.is_fenced, quote.next, quote.amended_at)

@@ -90,7 +90,7 @@ impl Stream {
         }
         self.lanes.resolve(&view.state, &self.plan);
         let has_totals = self.holds || self.holding == Holding::Totals;
-        let (start, last) = (view.quotes(self.known), self.schedule.last_end(view.end().0)?);
+        let (start, last) = (view.held_quotes(self.known), self.schedule.last_end(view.end().0)?);
         if !self.lanes.were_listed(self.known, start) {
             return None;
         }
