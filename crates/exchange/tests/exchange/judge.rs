@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use tickproof_core::proof::stats::Stats;
 use tickproof_core::{Amendment as Record, Price, Qty, Side, SignedHead, Submission, Timeline, Trade};
 use tickproof_exchange::{Host, RealHost};
-use tickproof_forest::{SignedEpoch, View};
+use tickproof_forest::{Attestation, SignedEpoch, View};
 use tickproof_publisher::{Ack, AmendAck, Amendment, TradeBatch};
 
 /// Rows of a stream. Each trade's ref says which row it is.
@@ -42,6 +42,8 @@ pub struct Judge {
     pub unsigned_at_loss: Range<u64>,
     /// The heads that such a timeline has replaced.
     lost: BTreeMap<u64, SignedHead>,
+    /// By the signature of their head.
+    attestations: BTreeMap<[u8; 64], Arc<Attestation>>,
     broken: Vec<String>,
 }
 
@@ -74,6 +76,11 @@ impl Judge {
         if first != latest.head {
             let keys = [first, latest.head].map(|signed| signed.head.serial);
             self.broken.push(format!("epoch {epoch} was signed two ways, by the keys {keys:?}"));
+        }
+        if let Some(quoted) = &latest.attestation
+            && self.attestations.entry(latest.head.signature).or_insert(quoted.clone()) != quoted
+        {
+            self.broken.push(format!("the quotes of epoch {epoch} were signed two ways"));
         }
         if let Some((_, kept)) = self.wanted.as_mut().filter(|(wanted, _)| *wanted == epoch.0) {
             *kept = Some(Arc::new(view.clone()));
