@@ -19,6 +19,8 @@ struct Input {
     method: Option<u8>,
     to: Option<u8>,
     edits: Vec<Edit>,
+    /// Whether its relays pack tables and leaving edges.
+    packs: bool,
 }
 
 libfuzzer_sys::fuzz_target!(|input: Input| {
@@ -26,6 +28,7 @@ libfuzzer_sys::fuzz_target!(|input: Input| {
     let head = u64::from(input.head) % EPOCHS;
     let subscriber = |query: u8| {
         let mut client = world.subscribe(&queries[usize::from(query)], input.first.into());
+        client.read_quotes(input.packs);
         for cut in input.cuts.into_iter().flatten().map(u64::from) {
             let head = cut.saturating_sub(1).max(input.first.into()).min(head);
             client.take_one(&world.views[head as usize], Some(Epoch(cut)));

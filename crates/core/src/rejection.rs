@@ -38,7 +38,8 @@ pub enum Rejection {
     /// [`Verifier`](crate::Verifier) blames no relay for that, and goes on in the new history.
     #[error("the proof is of another history than the results before it")]
     OtherHistory,
-    /// The proof is true, and shows that an amendment has changed the window. The query now asks for its next result from
+    /// The proof's lanes are true, but an amendment has changed the window, or a relay of 0.5.0 has opened spans that
+    /// another left [closed](crate::proof::pass::PRUNED). The query now asks for its next result from
     /// nothing. A [`Verifier`](crate::Verifier) blames no relay for that.
     #[error("an amendment has changed the window, which must be proven anew")]
     Disturbed,

@@ -18,6 +18,7 @@ use tickproof_proving::Tamper;
 
 use crate::graft::{graft, proof_of};
 use crate::hiding::hide_lapses;
+use crate::packing::false_packing;
 use crate::quoted::{false_movers, false_quote};
 use crate::{Doctor, Mode, Orders, Victim};
 
@@ -154,6 +155,7 @@ impl Liar {
             Mode::Replay => self.prove_from(id, stream, known.checked_sub(stream.plan().step)?, known)?,
             Mode::Skip => self.prove_from(id, stream, known + 1, end).unwrap_or_default(),
             Mode::FalseQuote => return false_quote(honest),
+            Mode::FalsePacking => return false_packing(honest),
             Mode::FalseMovers => {
                 let is_alert =
                     stream.plan().takes_quotes() && stream.plan().filter.price != Filter::ALL.price;

@@ -53,6 +53,8 @@ pub enum Mode {
     FalseQuote,
     /// Tells each alert that no price has moved, whatever has traded, and is honest to other queries.
     FalseMovers,
+    /// Changes a bit of packed tables or of a packed leaving edge, and is honest in updates that have neither.
+    FalsePacking,
 }
 
 impl Mode {
@@ -70,8 +72,8 @@ impl Mode {
         Self::Any,
     ];
 
-    /// The modes that lie only about quotes or movers. Those of [`Self::ALL`] lie by quotes too, to a subscriber that holds some.
-    pub const QUOTED: [Self; 2] = [Self::FalseQuote, Self::FalseMovers];
+    /// The modes that lie only about quotes, movers or packed numbers. Those of [`Self::ALL`] lie by quotes too, to a subscriber that holds some.
+    pub const QUOTED: [Self; 3] = [Self::FalseQuote, Self::FalseMovers, Self::FalsePacking];
 
     /// The modes that are honest until something happens at the exchange.
     pub const LURKING: [Self; 1] = [Self::HideLag];
@@ -105,6 +107,7 @@ impl fmt::Display for Mode {
             Self::HideLag => f.pad("hide-lag"),
             Self::FalseQuote => f.pad("false-quote"),
             Self::FalseMovers => f.pad("false-movers"),
+            Self::FalsePacking => f.pad("false-packing"),
             _ => f.pad(&format!("{self:?}").to_lowercase()),
         }
     }

@@ -13,6 +13,7 @@ pub mod log;
 pub mod movers;
 pub mod name;
 pub mod node;
+pub mod packed;
 pub mod pass;
 pub mod plan;
 pub mod quote;

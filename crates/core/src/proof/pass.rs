@@ -15,6 +15,9 @@ use crate::Epoch;
 use crate::codec::Malformed;
 use crate::query::{Bounds, Filter, Overlap};
 
+/// A leaving edge starts with this, unless it is empty, if it opens no span that is [moot](Pass::is_moot). No node does.
+pub const PRUNED: u8 = 0x82;
+
 /// What a summary could be used for, going by its place alone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Use {
@@ -262,6 +265,13 @@ impl<'a> Pass<'a> {
     #[inline]
     pub fn has_cut(&self, epochs: &Range<u64>) -> bool {
         self.cut_at(epochs).is_some_and(|horizon| horizon <= self.horizon)
+    }
+
+    /// Whether a held span cannot matter, if the lane's next trade after it lies in the page of the epoch `next`. That trade
+    /// is in every window that the span reaches into.
+    #[inline]
+    pub fn is_moot(&self, next: u64) -> bool {
+        self.plan.reads_only_newest() && next / PAGE_EPOCHS < self.schedule.first / PAGE_EPOCHS
     }
 
     /// Judges a node of the trees over time by its place.

@@ -106,6 +106,14 @@ impl std::hash::Hash for Interval {
     }
 }
 
+/// A flag that adds nothing to a plan's hash, for the same reason.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Unhashed(bool);
+
+impl std::hash::Hash for Unhashed {
+    fn hash<H: std::hash::Hasher>(&self, _: &mut H) {}
+}
+
 /// A query on one feed's grid of epochs.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Plan {
@@ -147,6 +155,10 @@ pub struct Plan {
     pub reads_prev_close: bool,
     /// Whether it selects `turnover` or `vwap`.
     pub reads_turnover: bool,
+    /// Whether it selects either of those, `count` or `volume`.
+    reads_sums: Unhashed,
+    /// Whether it selects `close`.
+    reads_close: Unhashed,
     /// The lanes of the symbols and kinds allowed, sorted. `None` allows every symbol. Conditions that contradict each
     /// other allow none.
     pub symbols: Option<Arc<[Symbol]>>,
@@ -245,6 +257,8 @@ impl Plan {
             looks_back,
             reads_prev_close: selects(&[Column::PrevClose]),
             reads_turnover: selects(&[Column::Turnover, Column::Vwap]),
+            reads_sums: Unhashed(selects(&[Column::Count, Column::Volume, Column::Turnover, Column::Vwap])),
+            reads_close: Unhashed(selects(&[Column::Close])),
             symbols: if query.filter.sides == [false; 3] || query.kinds.is_empty() {
                 Some(Arc::default())
             } else {
@@ -395,6 +409,20 @@ impl Plan {
             1 => [Depth::Volume; 2],
             _ => [Depth::Volume, Depth::Close],
         }
+    }
+
+    /// Whether its later updates by tables may show [prices only](super::table::PRICES_ONLY). Those leave the scales
+    /// unproven, so they cannot be replayed for a sliding `prev_close`.
+    pub fn takes_prices_only(&self) -> bool {
+        // Without tiles, only a count tells whether a symbol has traded in the window.
+        let needs_count = !self.reads_range && (!self.looks_back || self.reads_close.0);
+        !(self.reads_sums.0 || needs_count || self.nets) && (self.grows || !self.reads_prev_close)
+    }
+
+    /// Whether a lane's newest trade is all that matters to it, so that its leaving edges may be [pruned](super::pass::PRUNED).
+    #[inline]
+    pub fn reads_only_newest(&self) -> bool {
+        self.uses_totals() && !(self.reads_sums.0 || self.reads_prev_close || self.nets)
     }
 
     /// The last end of a window before the subscriber must have one proven from nothing, if that is ever so.

@@ -3,7 +3,7 @@
 //! A new era starts when most rows have fallen idle, so a table's cost follows the symbols that trade.
 
 use super::name::SignedName;
-use super::stats::Sums;
+use super::stats::{Scale, Sums};
 use super::totals::{Depth, Totals};
 use crate::codec::{Malformed, Reader};
 use crate::{Digest, Hasher, Tag};
@@ -17,6 +17,42 @@ pub(crate) const CHUNK_ROWS: usize = 256;
 
 /// In place of a row's change: a varint follows, of how many more rows than this one are unchanged.
 pub const IDLE_RUN: u64 = 1;
+
+/// An update starts with this if its hops read [`Columns::Prices`], and the start's table does not move. No varint
+/// starts so.
+pub const PRICES_ONLY: [u8; 2] = [0x82, 0];
+/// In place of a row's count, in a hop that reads only prices.
+pub const PRICE_CHANGE: u64 = 2;
+
+/// What a hop reads of its table.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Columns {
+    /// This column and those before it.
+    UpTo(Depth),
+    /// The last prices alone. Nothing signed vouches for the scales that they are written in.
+    Prices,
+}
+
+impl Columns {
+    /// Every choice.
+    pub const ALL: [Self; 4] =
+        [Self::UpTo(Depth::Volume), Self::UpTo(Depth::Close), Self::UpTo(Depth::Turnover), Self::Prices];
+
+    /// Whether they include `column`.
+    #[inline]
+    pub fn has(self, column: Depth) -> bool {
+        match self {
+            Self::UpTo(depth) => column <= depth,
+            Self::Prices => column == Depth::Close,
+        }
+    }
+
+    /// What the digests take that end a hop.
+    pub fn digest_bytes(self) -> usize {
+        let unread = Depth::ALL.into_iter().filter(|column| !self.has(*column)).count();
+        size_of::<Digest>() * (unread + usize::from(self == Self::Prices))
+    }
+}
 
 /// Extends the hash chain of a table's lane numbers and names, which starts at zeros.
 pub fn chain_name(chain: &Digest, lane: u32, name: SignedName<'_>) -> Digest {
@@ -34,6 +70,12 @@ pub(crate) fn hash_rows<const N: usize>(hasher: &mut Hasher, rows: &[Totals], co
         }
         hasher.put(&bytes);
     }
+}
+
+/// Hashes the scale of each row. A hop of prices ends with that digest, which tells a false scale that another relay has
+/// left from a lie of its own.
+pub fn hash_scales<'a>(hasher: &'a mut Hasher, rows: &[Totals]) -> &'a mut Hasher {
+    hasher.put(&Vec::from_iter(rows.iter().map(|row| row.scale.0)))
 }
 
 /// The digest of one column of all the rows.
@@ -54,15 +96,15 @@ pub fn table_digest(era: u64, end: u64, names: &Digest, columns: &[Digest; 3]) -
 /// The changes of a table's rows, as far as they have not been applied.
 pub(crate) struct Changes<'a> {
     pub reader: Reader<'a>,
-    depth: Depth,
+    columns: Columns,
     /// The rows that are left, and how many of the next are known to be unchanged.
     left: usize,
     idle: usize,
 }
 
 impl<'a> Changes<'a> {
-    pub fn new(rows: usize, depth: Depth, reader: Reader<'a>) -> Self {
-        Self { reader, depth, left: rows, idle: 0 }
+    pub fn new(rows: usize, columns: Columns, reader: Reader<'a>) -> Self {
+        Self { reader, columns, left: rows, idle: 0 }
     }
 
     /// Applies them to the next `rows`, and passes `each` the index of each that gains sums, and those sums. Rows past
@@ -74,10 +116,20 @@ impl<'a> Changes<'a> {
     ) -> Result<(), Malformed> {
         let (count, mut row) = (rows.len().min(self.left), self.idle);
         while row < count {
-            match self.reader.varint()? {
-                0 => {}
-                IDLE_RUN => row += (self.reader.varint32()? as usize).min(self.left),
-                code => each(row, &rows[row].read_change(code, self.depth, &mut self.reader)?),
+            match (self.reader.varint()?, self.columns) {
+                (0, _) => {}
+                (IDLE_RUN, _) => row += (self.reader.varint32()? as usize).min(self.left),
+                (code, Columns::UpTo(depth)) => {
+                    each(row, &rows[row].read_change(code, depth, &mut self.reader)?)
+                }
+                (code, Columns::Prices) if code & !1 == PRICE_CHANGE => {
+                    let Totals { scale, close, .. } = &mut rows[row];
+                    if code & 1 == 1 {
+                        *scale = Scale(self.reader.byte()?);
+                    }
+                    *close = close.stepped(self.reader.signed()?, scale.price_unit());
+                }
+                (_, Columns::Prices) => return Err(Malformed("a change of prices has a count")),
             }
             row += 1;
         }
@@ -91,6 +143,6 @@ impl<'a> Changes<'a> {
 
 /// Applies changes to all the rows.
 pub fn read_changes(rows: &mut [Totals], depth: Depth, reader: &mut Reader<'_>) -> Result<(), Malformed> {
-    let mut changes = Changes::new(rows.len(), depth, reader.clone());
+    let mut changes = Changes::new(rows.len(), Columns::UpTo(depth), reader.clone());
     changes.apply(rows, |_, _| {}).map(|()| *reader = changes.reader)
 }

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use super::stats::Scale;
 use super::totals::Totals;
-use crate::codec::{Malformed, Reader};
+use crate::codec::{Malformed, Put, Reader};
 use crate::{Digest, Hasher, Price, Tag};
 
 /// The longest tile has 2 to this power of epochs: about an hour.
@@ -33,6 +33,41 @@ impl Bar {
             [self.open, self.high, self.low].map(|price| price.0.to_le_bytes()).as_flattened(),
         );
         bytes
+    }
+}
+
+/// A bar as it is written, in units of its lane's scale in a table.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Steps {
+    /// Whether it is in billionths instead, with no last price.
+    pub is_in_billionths: bool,
+    /// Its low, less the lane's last price in that table.
+    pub low: i64,
+    /// Its high, less the low.
+    pub high: i64,
+    /// Its open, less the low.
+    pub open: i64,
+}
+
+impl Steps {
+    /// Reads how many lanes have no bar before this one, and the bar.
+    #[inline(always)]
+    pub fn read(reader: &mut Reader<'_>) -> Result<(u64, Self), Malformed> {
+        let (code, low) = (reader.varint()?, reader.signed()?);
+        let high = if code & 3 == 0 { 0 } else { reader.varint()?.cast_signed() };
+        let open =
+            if code & 3 == 3 { reader.varint()?.cast_signed() } else { [0, 0, high][code as usize & 3] };
+        Ok((code >> 3, Self { is_in_billionths: code & 4 > 0, low, high, open }))
+    }
+
+    /// Appends that.
+    #[inline(always)]
+    pub fn put(&self, skipped: u64, out: &mut Vec<u8>) {
+        let &Self { is_in_billionths, low, high, open } = self;
+        let shape = [high == 0, open == 0, open == high].iter().position(|fits| *fits).unwrap_or(3);
+        out.put_varint(skipped << 3 | u64::from(is_in_billionths) << 2 | shape as u64);
+        out.put_signed(low);
+        [high, open][..shape.div_ceil(2)].iter().for_each(|steps| out.put_varint(steps.cast_unsigned()));
     }
 }
 
@@ -68,23 +103,21 @@ pub fn read_bars<'a>(
 /// The same one at a time, given each lane's last price and scale.
 pub(crate) fn bars(
     reader: &mut Reader<'_>,
-    base: impl Fn(u32) -> Option<(Price, Scale)>,
+    mut base: impl FnMut(u32) -> Option<(Price, Scale)>,
 ) -> Result<impl Iterator<Item = Result<Bar, Malformed>>, Malformed> {
     let mut next = 0u32;
     let count = reader.length()?;
     let read = move |_| {
-        let code = reader.varint()?;
-        let lane = next.wrapping_add((code >> 3) as u32);
-        let (close, unit) = match code & 4 {
-            0 => base(lane)
+        let (skipped, steps) = Steps::read(reader)?;
+        let lane = next.wrapping_add(skipped as u32);
+        let (close, unit) = match steps.is_in_billionths {
+            false => base(lane)
                 .map(|(close, scale)| (close, scale.price_unit()))
                 .ok_or(Malformed("no such lane"))?,
-            _ => (Price(0), 1),
+            true => (Price(0), 1),
         };
-        let low = close.stepped(reader.signed()?, unit);
-        let mut above = || reader.varint().map(|steps| low.stepped(steps.cast_signed(), unit));
-        let high = if code & 3 == 0 { low } else { above()? };
-        let open = if code & 3 == 3 { above()? } else { [low, low, high][code as usize & 3] };
+        let low = close.stepped(steps.low, unit);
+        let (high, open) = (low.stepped(steps.high, unit), low.stepped(steps.open, unit));
         next = lane.wrapping_add(1);
         Ok(Bar { lane, open, high, low })
     };

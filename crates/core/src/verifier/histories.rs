@@ -54,7 +54,8 @@ impl Verifier {
         // Only the directory shows which stints lie between.
         let is_other_stint =
             matches!(anchor, Anchor::Quoted(frame) if subscription.is_beside(&frame.signed().statement));
-        if may_cross || may_part || is_other_stint {
+        let needs_sums = subscription.lacks_sums() && matches!(rejection, Rejection::OutOfPlace { .. });
+        if may_cross || may_part || is_other_stint || needs_sums {
             // Nor can its signature be checked, so the relay gets one more try.
             subscription.ask_whole();
         }

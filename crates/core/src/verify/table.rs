@@ -6,10 +6,12 @@ use std::ops::Range;
 use crate::codec::{Encoded, Malformed, Reader};
 use crate::proof::name::SignedName;
 use crate::proof::stats::Scale;
-use crate::proof::table::{CHUNK_ROWS, Changes, SPARE_ROWS, chain_name, hash_rows, table_digest};
+use crate::proof::table::{
+    CHUNK_ROWS, Changes, Columns, SPARE_ROWS, chain_name, hash_rows, hash_scales, table_digest,
+};
 use crate::proof::tile::{Bar, bars, tile_hasher};
 use crate::proof::totals::{Depth, Totals};
-use crate::{Digest, Hasher, Price, Rejection, Tag, format1};
+use crate::{Digest, Epoch, Hasher, Price, Rejection, Tag, format1};
 
 /// All of a table but its rows.
 #[derive(Clone, Copy, Debug, Default)]
@@ -29,7 +31,7 @@ pub(crate) struct Hop<'a> {
     pub kept: usize,
     /// A table of format 1 has no columns and no prices, and its era starts at the genesis.
     is_old: bool,
-    depth: Depth,
+    columns: Columns,
     names: Cow<'a, [u8]>,
     changes: Cow<'a, [u8]>,
 }
@@ -40,7 +42,7 @@ pub(crate) struct Trail<'a, 'h> {
     pub at: Heading,
     held: &'h [Totals],
     pub hops: Vec<Hop<'a>>,
-    depth: Depth,
+    columns: Columns,
     reads_prices: bool,
     /// How many the head has.
     lanes: u32,
@@ -58,7 +60,7 @@ impl Hop<'_> {
     }
 
     pub fn changes(&self) -> Changes<'_> {
-        Changes::new(self.to.rows, self.depth, Reader::new(&self.changes))
+        Changes::new(self.to.rows, self.columns, Reader::new(&self.changes))
     }
 
     pub fn into_owned(self) -> Hop<'static> {
@@ -79,8 +81,8 @@ fn read_name<'a>(
 }
 
 impl<'a, 'h> Trail<'a, 'h> {
-    pub fn new(at: Heading, held: &'h [Totals], depth: Depth, reads_prices: bool, lanes: u32) -> Self {
-        Self { at, held, hops: Vec::new(), depth, reads_prices, lanes }
+    pub fn new(at: Heading, held: &'h [Totals], columns: Columns, reads_prices: bool, lanes: u32) -> Self {
+        Self { at, held, hops: Vec::new(), columns, reads_prices, lanes }
     }
 
     /// Reads the tables that lead to edge `to`, which are the last of each era on the way and then that at `to`, and
@@ -129,24 +131,34 @@ impl<'a, 'h> Trail<'a, 'h> {
         }
         self.at = Heading { edge, era: Some(era), names, rows: kept + added };
 
-        let depth = if is_old { Depth::Turnover } else { self.depth };
+        let columns = if is_old { Columns::UpTo(Depth::Turnover) } else { self.columns };
         let (listed, rest) = unread.split_at(unread.len() - reader.rest().len());
-        self.hops.push(Hop { to: self.at, kept, is_old, depth, names: listed.into(), changes: rest.into() });
+        self.hops.push(Hop {
+            to: self.at,
+            kept,
+            is_old,
+            columns,
+            names: listed.into(),
+            changes: rest.into(),
+        });
         let mut old = format1::table_hasher(edge, &names);
-        let mut columns = Depth::ALL.map(|column| (column, Hasher::new(Tag::Values)));
+        let mut hashers = Depth::ALL.map(|column| (column, Hasher::new(Tag::Values)));
+        let mut scales = Hasher::new(Tag::Values);
         let length = self.read_rows(|rows| {
             // An old digest leaves the last price out, and later changes are written against that.
             if is_old && rows.iter().any(|row| row.close != Price(0)) {
                 return Err(Rejection::Shape("a table has no prices"));
             } else if is_old {
                 hash_rows(&mut old, rows, format1::COLUMNS);
+                return Ok(());
+            } else if columns == Columns::Prices {
+                hash_scales(&mut scales, rows);
             } else if rows.iter().any(|row| row.sums.count == 0) {
                 // It would take fewer bytes than a true one, so a frame could hold more of them.
                 return Err(Rejection::Shape("a row has no trades"));
-            } else {
-                columns[..=depth as usize]
-                    .iter_mut()
-                    .for_each(|(column, hasher)| hash_rows(hasher, rows, [*column]));
+            }
+            for (column, hasher) in hashers.iter_mut().filter(|(column, _)| columns.has(*column)) {
+                hash_rows(hasher, rows, [*column]);
             }
             Ok(())
         })?;
@@ -155,12 +167,16 @@ impl<'a, 'h> Trail<'a, 'h> {
             return Ok(old.finish());
         }
         let [volume, close, turnover] =
-            columns.map(
+            hashers.map(
                 |(column, mut hasher)| {
-                    if column <= depth { Ok(hasher.finish()) } else { Digest::decode(reader) }
+                    if columns.has(column) { Ok(hasher.finish()) } else { Digest::decode(reader) }
                 },
             );
-        Ok(table_digest(era, edge, &names, &[volume?, close?, turnover?]))
+        let digest = table_digest(era, edge, &names, &[volume?, close?, turnover?]);
+        if columns == Columns::Prices && Digest::decode(reader)? != scales.finish() {
+            return Err(Rejection::OutOfPlace { expected: Epoch(edge), got: Epoch(edge) });
+        }
+        Ok(digest)
     }
 
     /// What the table that it has come to is made of: held rows, and one or two hops.
@@ -210,10 +226,9 @@ impl Closes {
         &self,
         reader: &mut Reader<'_>,
     ) -> Result<impl Iterator<Item = Result<Bar, Malformed>>, Malformed> {
-        bars(reader, |lane| {
-            let (_, scale, close) = self.0[self.0.binary_search_by_key(&lane, |(lane, ..)| *lane).ok()?];
-            Some((close, scale))
-        })
+        // Both rise by lane.
+        let mut rows = self.0.iter();
+        bars(reader, move |lane| rows.find(|row| row.0 == lane).map(|&(_, scale, close)| (close, scale)))
     }
 
     /// Reads the tile over `epochs` under a head with so many `lanes`, and returns its digest.

@@ -215,6 +215,11 @@ impl Subscription {
         self.asks_whole = true;
     }
 
+    /// Whether it holds only the prices of its table, which not every relay can go on from.
+    pub(crate) fn lacks_sums(&self) -> bool {
+        matches!(&self.window, Window::Table(table) if table.lacks_sums)
+    }
+
     /// Whether key `serial` is newer than those of what it has verified.
     pub(crate) fn predates_key(&self, serial: u32) -> bool {
         self.history.predates_key(serial)

@@ -66,10 +66,11 @@ impl Pieces {
         Some(piece)
     }
 
-    /// The held nodes that start before `edge`, oldest first.
-    pub fn held_before(&self, edge: u64) -> impl Iterator<Item = (&Range<u64>, &Digest)> {
+    /// The held nodes that start before `edge`, oldest first. Each has the start of the next piece of the first window.
+    pub fn held_before(&self, edge: u64) -> impl Iterator<Item = (&Range<u64>, &Digest, u64)> {
+        let nexts = self.older.iter().rev().skip(1).map(|next| next.epochs.start).chain([u64::MAX]);
         let pieces = self.older.iter().rev().take_while(move |piece| piece.epochs.start < edge);
-        pieces.filter_map(|piece| Some((&piece.epochs, piece.held.as_deref()?)))
+        pieces.zip(nexts).filter_map(|(piece, next)| Some((&piece.epochs, piece.held.as_deref()?, next)))
     }
 
     /// Replaces the held node over `epochs` by its parts, which are oldest first.

@@ -27,7 +27,7 @@ struct Inputs {
     /// ends.
     edges: [u64; 4],
     /// See [`TableWindow::identity`].
-    held: (Digest, bool),
+    held: (Digest, [bool; 2]),
     plan: Plan,
     head: Head,
 }

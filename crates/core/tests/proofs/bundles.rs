@@ -20,7 +20,12 @@ pub fn serve_at_random(rng: &mut StdRng, clients: &mut [Client<'_>], mut head: u
         head = (head + *[1, 1, 1, 1, 2, 3, 9, 40, 130].choose(rng).unwrap()).min(world.last());
         if rng.random_bool(0.2) {
             clients.iter_mut().for_each(Client::fail_over);
-            clients.iter_mut().for_each(|client| client.read_quotes(reads_quotes && head % 5 < 4));
+            for client in clients.iter_mut() {
+                // A relay of 0.5.0 cannot continue these, which `packed.rs` tests.
+                let plan = client.stream.plan();
+                let stays = plan.takes_prices_only() && client.may_get_tables() || plan.reads_only_newest();
+                client.read_quotes(reads_quotes && (head % 5 < 4 || stays));
+            }
         }
         take_bundles(&world.views[head as usize], clients, *[0, 700, 40_000].choose(rng).unwrap());
     }

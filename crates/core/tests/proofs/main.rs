@@ -30,6 +30,7 @@ mod old_tables;
 mod on_change;
 mod once;
 mod oracle;
+mod packed;
 mod parts;
 mod places;
 mod prefixes;

@@ -49,8 +49,9 @@ fn json(answers: &[Answer]) -> Vec<Value> {
 }
 
 /// A first window, two live steps, a lie, and two catch-ups, one of which opens a held node.
-fn case(world: &World, query: &str) -> Case {
+fn case(world: &World, query: &str, packs: bool) -> Case {
     let (mut clients, mut steps) = ([world.subscribe(query, FIRST)], Vec::new());
+    clients[0].read_quotes(packs);
     let step = world.oracle.step(query).unwrap();
     for head in [FIRST, FIRST + step, FIRST + 2 * step, FIRST + 16, FIRST + 36] {
         while clients[0].subscription.due().0 <= head {
@@ -162,6 +163,21 @@ fn stored_quotes_verify_to_the_stored_results() {
     });
 }
 
+#[test]
+fn stored_packed_forms_verify_to_the_stored_results() {
+    verify_stored("v2/packed.jsonl", || {
+        let world = World::stamped(&busy_history(), EPOCHS);
+        let more = [
+            "SELECT symbol, open, close FROM trades GROUP BY symbol WINDOW 10s EVERY 300ms",
+            "SELECT symbol, last, prev_close FROM trades GROUP BY symbol SINCE EACH 3s EVERY 500ms",
+            "SELECT symbol, close FROM trades WHERE symbol IN ('A', 'B') GROUP BY symbol WINDOW 4s EVERY 500ms",
+            "SELECT symbol, low FROM trades WHERE symbol IN ('A', 'B', 'C', 'D') GROUP BY symbol WINDOW 12s",
+        ];
+        let unfiltered = [2, 3, 4, 6, 7, 8, 10, 11].map(|at| QUERIES[at]).into_iter().chain(more);
+        unfiltered.map(|query| serde_json::to_string(&case(&world, query, true)).unwrap() + "\n").collect()
+    });
+}
+
 /// Busy enough for a cut and for ladders.
 fn busy_cases(stints: &[Range<u64>]) -> String {
     let world = World::signed_by(random::feed(), &busy_history(), EPOCHS, 0, &[(1, 0)], stints);
@@ -169,7 +185,7 @@ fn busy_cases(stints: &[Range<u64>]) -> String {
 }
 
 fn line(world: &World, query: &str) -> String {
-    serde_json::to_string(&case(world, query)).unwrap() + "\n"
+    serde_json::to_string(&case(world, query, false)).unwrap() + "\n"
 }
 
 fn verify_stored(name: &str, lines: impl FnOnce() -> String) {

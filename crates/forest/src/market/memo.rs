@@ -9,7 +9,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tickproof_core::Digest;
-use tickproof_core::proof::totals::Depth;
+use tickproof_core::proof::table::Columns;
 
 use super::table::Table;
 use crate::prove::CostlyBundles;
@@ -25,14 +25,19 @@ const ENTRY_BYTES: usize = 256;
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) enum Piece {
     /// From the table at one edge, or with `None` from nothing, to that of the leaf.
-    Hop(Option<u64>, Depth),
+    Hop(Option<u64>, Columns),
     /// The tile of this height that ends at this edge, against the table of the leaf.
     Tile(u64, u32),
 }
 
+/// A piece, with the digest of its table's leaf.
+pub(crate) type PieceKey = (Digest, Piece);
+
 /// Pieces and tables are remembered by the digest of a table's leaf, which tells one history from another.
 pub(crate) struct Memo {
-    pub pieces: Newest<(Digest, Piece), Arc<[u8]>>,
+    pub pieces: Newest<PieceKey, Arc<[u8]>>,
+    /// Runs of pieces that are packed together.
+    pub packed: Newest<Arc<[PieceKey]>, Arc<[u8]>>,
     pub tables: Newest<Digest, Table>,
     pub bundles: CostlyBundles,
 }
@@ -41,6 +46,7 @@ impl Default for Memo {
     fn default() -> Self {
         Self {
             pieces: Newest::new(MAX_PIECE_BYTES),
+            packed: Newest::new(MAX_PIECE_BYTES / 2),
             tables: Newest::new(MAX_TABLE_BYTES),
             bundles: CostlyBundles::default(),
         }
@@ -60,7 +66,7 @@ struct Entries<K, V> {
     bytes: usize,
 }
 
-impl<K: Copy + Eq + Hash, V: Clone> Newest<K, V> {
+impl<K: Clone + Eq + Hash, V: Clone> Newest<K, V> {
     fn new(max_bytes: usize) -> Self {
         let entries = Entries { values: FxHashMap::default(), order: VecDeque::new(), bytes: 0 };
         Self { max_bytes, entries: Mutex::new(entries) }
@@ -73,7 +79,7 @@ impl<K: Copy + Eq + Hash, V: Clone> Newest<K, V> {
     /// Keeps a value of so many `bytes`, unless it has one for the key.
     pub fn insert(&self, key: K, value: &V, bytes: usize) {
         let Entries { values, order, bytes: total } = &mut *self.entries.lock();
-        values.entry(key).or_insert_with(|| {
+        values.entry(key.clone()).or_insert_with(|| {
             order.push_back((key, bytes + ENTRY_BYTES));
             *total += bytes + ENTRY_BYTES;
             value.clone()

@@ -3,16 +3,20 @@
 use std::ops::Range;
 
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 use tickproof_core::proof::amending::Holes;
+use tickproof_core::proof::packed::PACKED_EDGE;
 use tickproof_core::query::Overlap;
 
 use super::lanes::Lanes;
 use super::logs::holes_in;
+use super::packed::replace_if_shorter;
 use super::tree::{Walk, Walked};
 use crate::fetch::fetch;
 use crate::span::{Span, last_page};
+use crate::write::packed::pack_edge;
 use crate::{GENUINE, PAGE_EPOCHS, Unavailable, Unproven};
-use tickproof_core::proof::pass::Use;
+use tickproof_core::proof::pass::{PRUNED, Use};
 
 /// The most spans that a stream remembers: 32 KB, or about a hundred lanes. Longer lists are found anew.
 const MAX_REMEMBERED: usize = 1024;
@@ -98,16 +102,22 @@ impl Held {
             true => find_holes(walk, lanes, known.as_deref(), &horizons)?,
             false => FxHashMap::default(),
         };
-        let mut search = Search { walk, first, horizons, holes, left };
+        let start = walk.out.len();
+        let mut search = Search { walk, first, horizons, holes, left, opened: SmallVec::new() };
         match &mut known {
             Some(spans) => spans.drain(..).try_for_each(|span| search.visit(span, false))?,
             None => {
                 lanes.each(&view.state, scope).filter(|(_, wanted)| *wanted).try_for_each(|(lane, _)| {
                     let peaks = &view.state.past(view.state.directory.places.of(lane)).peaks;
-                    peaks.spans().try_for_each(|span| search.judge(lane, &span, false))
+                    let nexts = peaks.spans().skip(1).map(|next| next.epochs.start).chain([u64::MAX]);
+                    peaks
+                        .spans()
+                        .zip(nexts)
+                        .try_for_each(|(span, next)| search.judge(lane, &span, next, false))
                 })?
             }
         }
+        search.pack(start);
         self.next_cut = search.left.iter().map(|span| span.cut_at).min().unwrap_or(u64::MAX);
         if left.len() <= MAX_REMEMBERED {
             // Its own memory is in the cache by now, and new memory would not be.
@@ -166,12 +176,31 @@ struct Search<'w, 'a> {
     horizons: Range<u64>,
     holes: FxHashMap<u32, Holes>,
     left: &'w mut Vec<Pending>,
+    /// The epochs of the held spans whose children it has written.
+    opened: SmallVec<[Range<u64>; 32]>,
 }
 
 impl Search<'_, '_> {
-    /// Visits a span, unless nothing in it can be held and cut. `proven` says that this update has shown it.
-    fn judge(&mut self, lane: u32, span: &Span<'_>, proven: bool) -> Walked {
+    /// Packs what it has written from `start` on, if its subscriber reads that.
+    fn pack(&mut self, start: usize) {
+        let Walk { pass, out, packs, .. } = &mut *self.walk;
+        if !*packs || !pass.plan.uses_bars || self.opened.is_empty() {
+            return;
+        } else if let Ok(packed) = pack_edge(&out[start..], pass, &self.opened) {
+            replace_if_shorter(out, start, &[&[PACKED_EDGE], &packed]);
+        }
+        if pass.plan.reads_only_newest() {
+            out.insert(start, PRUNED);
+        }
+    }
+
+    /// Visits a span, unless nothing in it can be held and cut. `proven` says that this update has shown it. Its `next`
+    /// sibling starts at that edge, if it has one.
+    fn judge(&mut self, lane: u32, span: &Span<'_>, next: u64, proven: bool) -> Walked {
         let pass = &self.walk.pass;
+        if self.walk.packs && pass.is_moot(next) {
+            return Ok(());
+        }
         // One that ends by the next window's start leaves whole, and its pages may be gone.
         let may_be_cut =
             pass.wants(&span.epochs) && pass.cut_at(&(self.horizons.start..span.epochs.end)).is_some();
@@ -215,11 +244,13 @@ impl Search<'_, '_> {
         let file = view.page(last_page(&span.epochs))?;
         if proves {
             self.walk.lane = span.lane;
+            self.opened.push(span.epochs.clone());
             self.walk.under_span(span.height, &span.epochs, None, Some(&file))?;
             self.walk.check_size()?;
         }
         let Some(height) = span.height.checked_sub(1) else { return Ok(()) };
-        let children = file.record(&view.archive, span.lane)?.children(height);
-        children.iter().try_for_each(|child| self.judge(span.lane, child, proven || held))
+        let [left, right] = file.record(&view.archive, span.lane)?.children(height);
+        self.judge(span.lane, &left, right.epochs.start, proven || held)?;
+        self.judge(span.lane, &right, u64::MAX, proven || held)
     }
 }

@@ -11,6 +11,7 @@ mod lanes;
 mod logs;
 mod market;
 mod once;
+mod packed;
 mod passed;
 mod quiet;
 mod quoted;
@@ -247,6 +248,9 @@ impl Prover {
             }
             Some(moved) => (moved?, Method::Held),
         };
+        if stream.packs() {
+            self.tables.last.pack(view, &mut self.proofs);
+        }
         if method == Method::Table {
             (stream.schedule.first, stream.siblings) = (next, Cursor::RENEWABLE);
         }
@@ -276,6 +280,7 @@ impl Prover {
         let (stretch, mut basis) =
             (stream.stretch_under(view, at.end()).filter(|it| to <= it.until), Vec::new());
         stream.put_basis(stretch, &mut basis);
+        let packs = stream.packs();
         let Stream { plan, schedule, known, holds, is_left, lanes, held, ahead, .. } = stream;
         let next = schedule.next_end(*known);
         let (own, from) = if renews {
@@ -322,6 +327,7 @@ impl Prover {
                     .filter(|_| opened && !renews && form.leaving != Leaving::Sent);
                 if let Some(leaving) = leaving.filter(|_| walk.pass.to() == to) {
                     (walk.pass, walk.lane_bytes, has_split) = (leaving, usize::MAX, true);
+                    walk.packs = packs;
                     let horizons = own.horizon(from)..own.horizon(leaves_to);
                     held.split(&mut walk, lanes, own.first, horizons, &mut self.pending)?;
                 }

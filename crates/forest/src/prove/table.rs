@@ -11,15 +11,16 @@ use tickproof_core::proof::log::flag;
 use tickproof_core::proof::node::PAGE_EPOCHS;
 use tickproof_core::proof::plan::Plan;
 use tickproof_core::proof::schedule::Schedule;
-use tickproof_core::proof::table::column_digest;
+use tickproof_core::proof::table::{Columns, PRICES_ONLY, column_digest, hash_scales};
 use tickproof_core::proof::tile::{Bar, read_bars, tiling};
 use tickproof_core::proof::totals::Depth;
-use tickproof_core::{Digest, Format};
+use tickproof_core::{Digest, Format, Hasher, Tag};
 
+use super::packed::Layout;
 use super::{Room, Stream};
 use crate::directory::{PathSink, Paths};
 use crate::market::{Item, Piece, Table, tiles_before};
-use crate::write::{put_bars, put_changes};
+use crate::write::{put_bars, put_changes, put_price_changes};
 use crate::{GENUINE, Unavailable, Unproven, View};
 
 /// The paths from one root of tables to the items that end at each edge.
@@ -27,6 +28,7 @@ use crate::{GENUINE, Unavailable, Unproven, View};
 pub(super) struct TablePaths {
     paths: FxHashMap<(u64, Item), Arc<[Step]>>,
     root: Option<Digest>,
+    pub last: Layout,
 }
 
 /// One update in the making.
@@ -39,6 +41,8 @@ struct Update<'a> {
     full_at: usize,
     /// A piece ends once `out` is this long.
     piece_at: usize,
+    /// Whether it shows [prices only](PRICES_ONLY).
+    lacks_sums: bool,
     /// The path from the root to each leaf that the verifier will have computed, in that order.
     paths: Vec<Arc<[Step]>>,
 }
@@ -59,7 +63,11 @@ impl TablePaths {
             self.paths.clear();
         }
         let (&Stream { ref plan, schedule, known, .. }, began) = (stream, out.len());
+        self.last = Layout { start: began, pieces: Vec::new() };
+        let lacks_sums = stream.packs() && plan.takes_prices_only() && !anew && known >= schedule.first;
+        out.extend(PRICES_ONLY.iter().filter(|_| lacks_sums));
         let mut update = Update {
+            lacks_sums,
             known: self,
             view,
             plan,
@@ -168,6 +176,7 @@ impl Update<'_> {
             Err(Unproven::TooManyBytes) => {
                 self.out.truncate(bytes);
                 self.paths.truncate(paths);
+                self.known.last.pieces.truncate(paths);
                 let mut to = window.start;
                 while to <= known.max(window.start) {
                     to = self.piece(window.clone(), to)?;
@@ -202,7 +211,7 @@ impl Update<'_> {
         let [old, new] = [before, end].map(|end| schedule.start_of(end)..end);
         self.out.put_varint(schedule.shaping_first(before));
         self.move_table(before, end, depth)?;
-        if schedule.proves_start(end, schedule.keeps_changes()) {
+        if schedule.proves_start(end, schedule.keeps_changes()) && !self.lacks_sums {
             self.move_table(old.start, new.start, start_depth)?;
         }
         self.tiles(&new, old)
@@ -239,6 +248,7 @@ impl Update<'_> {
             self.view.with_tables(edge, |tables| tables.leaves[((edge - 1) % PAGE_EPOCHS) as usize])?,
             piece,
         );
+        let start = self.out.len();
         if let Some(bytes) = self.view.memo.pieces.get(&key) {
             self.out.extend_from_slice(&bytes);
         } else {
@@ -257,19 +267,22 @@ impl Update<'_> {
             }
         };
         self.paths.push(path.clone());
+        self.known.last.pieces.push((start..self.out.len(), key));
         Ok(())
     }
 
     fn hop(&mut self, from: Option<u64>, to: u64, depth: Depth) -> Result<(), Unproven> {
-        let view = self.view;
-        self.put((to, Item::Table), (to, Piece::Hop(from, depth)), |out| {
+        let (view, columns) =
+            (self.view, if self.lacks_sums { Columns::Prices } else { Columns::UpTo(depth) });
+        self.put((to, Item::Table), (to, Piece::Hop(from, columns)), |out| {
             let (era, is_old) = view.with_tables(to, |tables| (tables.era, tables.items.is_empty()))?;
             let old = from
                 .filter(|from| *from > era)
                 .map(|from| table(view, from))
                 .transpose()?
                 .unwrap_or_default();
-            let (new, depth) = (table(view, to)?, if is_old { Depth::Turnover } else { depth });
+            let (new, columns) =
+                (table(view, to)?, if is_old { Columns::UpTo(Depth::Turnover) } else { columns });
             out.put_varint(to - from.unwrap_or(to));
             out.put_varint(if is_old { 0 } else { to - era });
             out.put_varint((new.rows.len() - old.rows.len()) as u64);
@@ -279,9 +292,15 @@ impl Update<'_> {
                 }
                 view.state.names.listed(*lane).put(out);
             }
-            put_changes(&old.rows, &new.rows, depth, out);
-            let unread = Depth::ALL.into_iter().filter(|column| *column > depth);
+            match columns {
+                Columns::UpTo(depth) => put_changes(&old.rows, &new.rows, depth, out),
+                Columns::Prices => put_price_changes(&old.rows, &new.rows, out),
+            }
+            let unread = Depth::ALL.into_iter().filter(|column| !columns.has(*column));
             unread.for_each(|column| column_digest(&new.rows, column).encode(out));
+            if columns == Columns::Prices {
+                hash_scales(&mut Hasher::new(Tag::Values), &new.rows).finish().encode(out);
+            }
             Ok(())
         })
     }

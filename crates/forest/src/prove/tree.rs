@@ -48,6 +48,8 @@ pub(super) struct Walk<'a> {
     /// The lane that it is in.
     pub lane: u32,
     pub met_idle_lane: bool,
+    /// Whether its subscriber reads a leaving edge that is [packed](tickproof_core::proof::packed) or pruned.
+    pub packs: bool,
     /// Those of that lane.
     pub holes: Holes,
     pub met: Met,
@@ -106,6 +108,7 @@ impl<'a> Walk<'a> {
             lane_start: 0,
             lane: 0,
             met_idle_lane: false,
+            packs: false,
             holes: Holes::default(),
             met: Met::default(),
             surplus: Surplus::default(),

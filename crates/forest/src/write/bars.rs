@@ -5,7 +5,7 @@ use tickproof_core::codec::Put;
 use tickproof_core::proof::bars::COLUMNS;
 use tickproof_core::proof::lane::{NARROW_TICKS, Prices, WIDE};
 use tickproof_core::proof::stats::{Mark, Scale, Stats};
-use tickproof_core::proof::tile::Bar;
+use tickproof_core::proof::tile::{Bar, Steps};
 use tickproof_core::proof::totals::Totals;
 
 use super::stats::put_steps;
@@ -93,12 +93,10 @@ pub fn put_bars<'a>(bars: &[Bar], table: impl Fn(u32) -> Option<&'a Totals>, out
         let base = base.map(|(close, scale)| (close, scale.price_unit()));
         let base = base.filter(|(_, unit)| [open, high, low].iter().all(|price| price.0 % unit == 0));
         let (close, unit) = base.unwrap_or((Price(0), 1));
-        let shape = [high == low, open == low, open == high].iter().position(|fits| *fits).unwrap_or(3);
-        out.put_varint(u64::from(lane - next) << 3 | u64::from(base.is_none()) << 2 | shape as u64);
-        put_steps(low, close, unit, out);
-        for price in &[high, open][..shape.div_ceil(2)] {
-            out.put_varint(price.0.abs_diff(low.0) / unit.cast_unsigned());
-        }
+        let [high, open] =
+            [high, open].map(|price| (price.0.abs_diff(low.0) / unit.cast_unsigned()).cast_signed());
+        let low = (low.0 / unit).wrapping_sub(close.0 / unit);
+        Steps { is_in_billionths: base.is_none(), low, high, open }.put((lane - next).into(), out);
         next = lane + 1;
     }
 }

@@ -75,6 +75,24 @@ fn false_quotes_and_movers_are_caught_by_their_signature() {
 }
 
 #[test]
+fn false_packed_numbers_are_caught() {
+    const LIST: &str = "SELECT symbol, open FROM trades WHERE symbol IN ('GOLD', 'COPPER') GROUP BY symbol WINDOW 10s EVERY 1s";
+    for query in [LIST, "SELECT symbol, high, low FROM trades GROUP BY symbol WINDOW 5s EVERY 1s"] {
+        let mut world = started(DATAGRAMS, 2);
+        (world.exchange.trading, world.conduct(0).lie) = (Trading::Few(40), Some(Mode::FalsePacking));
+        world.run(11_000);
+        world.join(&[query]);
+        world.run(8000);
+        assert_well(&world);
+        assert_eq!(
+            (world.users[0].switches(), world.users[0].rejections().len()),
+            (vec![(0, 1)], 1),
+            "{query}"
+        );
+    }
+}
+
+#[test]
 fn in_an_empty_market_nothing_can_be_dropped_or_altered_and_the_other_lies_are_still_told() {
     for mode in FALSIFY {
         let mut world = genesis(DATAGRAMS, 2);

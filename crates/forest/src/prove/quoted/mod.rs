@@ -88,7 +88,7 @@ impl Prover {
         let Some(leaving) = Pass::leaving(plan, *schedule, *known, to) else { return true };
         let mut walk =
             Walk::new(view, leaving, &mut self.quoting.tail, &mut self.buffer, self.waiter.as_ref());
-        walk.full_at = self.room.update_bytes;
+        (walk.full_at, walk.packs) = (self.room.update_bytes, true);
         let horizons = schedule.horizon(*known)..schedule.horizon(to);
         let split = held.split(&mut walk, lanes, schedule.first, horizons, &mut self.pending);
         split.inspect_err(|_| *held = Held::default()).is_ok()
