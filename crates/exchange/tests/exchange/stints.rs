@@ -74,6 +74,9 @@ fn a_new_leader_begins_a_stint_with_the_first_epoch_that_it_closes() {
 #[ignore = "long"]
 fn a_member_that_has_missed_over_a_second_begins_a_stint() {
     let cluster = Cluster::start(1);
+    // An epoch from before its election would begin one anyway.
+    stints(&cluster);
+    thread::sleep(std::time::Duration::from_secs(2));
     let before = stints(&cluster);
     cluster.machines[&0].clock_offset_ns.store(1_200_000_000, Ordering::SeqCst);
     thread::sleep(QUIET);
