@@ -9,6 +9,19 @@ const MAX_BACKLOG_BYTES = 16 << 20;
 const MAX_BACKLOG_MESSAGES = 16_384;
 /** The most that is handed over at once, so that the verifier can say that it has had enough, and the most that a relay takes in one message. */
 const PIECE_BYTES = 256 << 10;
+/** The most bytes that go ahead in the URL. Web servers take one of that length. */
+const MAX_AHEAD_BYTES = 1500;
+
+/**
+ * A relay reads the stream's `first` bytes from the URL, a round trip sooner than from the socket. An address with a query of
+ * its own may be signed, and so is left as it is.
+ */
+function urlOf(relay: string, first: Uint8Array): string {
+  const url = relay.includes("://") ? relay.replace(/^tls/, "wss") : `ws://${relay}`;
+  const base64 = btoa(String.fromCharCode(...first.subarray(0, MAX_AHEAD_BYTES)));
+  const ahead = base64.replaceAll("+", "-").replaceAll("/", "_").replaceAll("=", "");
+  return url.includes("?") ? url : `${url}?tickproof=${ahead}`;
+}
 
 /** Why a connection has ended. */
 export interface End {
@@ -19,23 +32,30 @@ export interface End {
 
 /** One connection to a relay. */
 export class Link {
+  readonly #relay: string;
+  readonly #onChange: () => void;
   #socket: WebSocket | undefined;
   #unsent: Uint8Array<ArrayBuffer>[] | undefined = [];
   #backlog: Uint8Array[] = [];
   #backlogBytes = 0;
   #end: End | undefined;
 
-  /** `onChange` is called whenever there is more to `take`, but not from within this constructor. */
+  /** `onChange` is called whenever there is more to `take`, but not from within a method. */
   constructor(relay: string, onChange: () => void) {
+    this.#relay = relay;
+    this.#onChange = onChange;
+  }
+
+  #open(first: Uint8Array): void {
+    const onChange = this.#onChange;
     const end = (reason: string, status?: number) => {
       this.#end ??= { reason, status };
       this.close();
       onChange();
     };
     try {
-      this.#socket = openSocket(
-        relay.includes("://") ? relay.replace(/^tls/, "wss") : `ws://${relay}`,
-        (status) => end(`it answered with status ${status}`, status),
+      this.#socket = openSocket(urlOf(this.#relay, first), (status) =>
+        end(`it answered with status ${status}`, status),
       );
     } catch (error) {
       // A malformed address, or a plain one from a secure page.
@@ -62,8 +82,9 @@ export class Link {
     this.#socket.onclose = () => end("the connection was closed");
   }
 
-  /** Writes as soon as the connection is open. */
+  /** Writes as soon as the connection is open. The first call opens it. */
   send(bytes: Uint8Array<ArrayBuffer>): void {
+    if (this.#unsent?.length === 0) this.#open(bytes);
     if (this.#unsent) this.#unsent.push(bytes);
     else
       for (let at = 0; at < bytes.length; at += PIECE_BYTES)

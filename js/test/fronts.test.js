@@ -15,7 +15,7 @@ after(cluster.stop);
 const relay = cluster.addresses(0).join();
 
 test("401 and 403 are refusals, and other statuses are outages", async (t) => {
-  const server = createServer(({ url }, response) => response.writeHead(Number(url?.slice(1))).end());
+  const server = createServer(({ url }, response) => response.writeHead(parseInt(url?.slice(1) ?? "")).end());
   await once(server.listen(0, "127.0.0.1"), "listening");
   t.after(() => server.close());
   const front = `ws://127.0.0.1:${/** @type {import("node:net").AddressInfo} */ (server.address()).port}`;

@@ -29,9 +29,16 @@ pub use extensions::{
 pub use known_relays::KnownRelays;
 pub use relay_list::{RelayList, Sited};
 pub use reply::{Advice, MAX_REASON_BYTES, MAX_REPLY_BYTES, Pong, REFUSALS, Reply, ReplyExtensions};
-pub use request::{Entry, FeedPrefix, Holes, Intent, MAX_REQUEST_BYTES, Request, Want, WantExtensions};
+pub use request::{
+    Entry, FeedPrefix, Holes, Intent, MAX_REQUEST_BYTES, Offer, Request, Want, WantExtensions,
+};
 pub use revision::{MAX_COUNTER, Revision};
 pub use tag::Tag;
 
 /// A subscriber's first bytes on a stream and in each datagram. They end in the protocol's version.
 pub const PREAMBLE: [u8; 4] = *b"TPS2";
+/// A WebSocket's URL may have a query that starts with this. The rest is the stream's first bytes in base64url, which a relay
+/// then reads a round trip sooner. The stream has them too, for a relay that does not see the query.
+pub const AHEAD: &str = "tickproof=";
+/// The most bytes that are sent so. Web servers take a URL of that length.
+pub const MAX_AHEAD_BYTES: usize = 1500;

@@ -12,6 +12,18 @@ pub const MAX_REQUEST_BYTES: usize = 2 * MAX_QUERY_BYTES;
 const LEAST_WANT_BYTES: usize = 96;
 /// A ping is sent as a Drop of an id from here on. No query has one.
 const FIRST_PING: u32 = 1 << 31;
+/// An offer is sent as an entry with an id from here on, which no query has, and with this cursor, which fits none. So a
+/// relay of 0.5.0 refuses it, and serves the rest of the Want.
+const FIRST_OFFER: u32 = 3 << 30;
+const NO_PLACE: Cursor = Cursor {
+    first: Epoch::MAX,
+    known: Epoch(0),
+    held: false,
+    siblings: 0,
+    stints_since: None,
+    by_board: None,
+    stretch: None,
+};
 
 /// One datagram, or one frame of a stream.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -57,6 +69,8 @@ pub struct Want<'a> {
     pub holes: Option<Holes>,
     /// The queries.
     pub entries: Vec<Entry<'a>>,
+    /// Those that start when `nonce` is answered.
+    pub offers: Vec<Offer<'a>>,
     /// All that releases after 0.5.0 have added.
     pub extensions: WantExtensions,
 }
@@ -110,6 +124,21 @@ pub struct Entry<'a> {
     pub cursor: Cursor,
     /// The query.
     pub text: &'a str,
+}
+
+/// A query that has no cursor yet. A relay may serve it from where its answer to the Want's nonce
+/// [starts](tickproof_core::TimeProof::first_cursor) it, and stops unless the next Want lists it with that start.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Offer<'a> {
+    /// Names the query in replies. It is at most [`Self::MAX_ID`].
+    pub id: u32,
+    /// The query.
+    pub text: &'a str,
+}
+
+impl Offer<'_> {
+    /// The highest id that can be offered.
+    pub const MAX_ID: u32 = u32::MAX - FIRST_OFFER;
 }
 
 impl Want<'_> {
@@ -243,8 +272,10 @@ impl<'a> Want<'a> {
             out.push(train);
             out.put_varint(missing);
         }
-        out.put_varint(self.entries.len() as u64);
-        for entry in &self.entries {
+        out.put_varint((self.entries.len() + self.offers.len()) as u64);
+        let as_entry =
+            |&Offer { id, text }| Entry { id: FIRST_OFFER + id, lacking: false, cursor: NO_PLACE, text };
+        for entry in self.entries.iter().copied().chain(self.offers.iter().map(as_entry)) {
             out.put_varint(u64::from(entry.id) << 1 | u64::from(entry.lacking));
             entry.cursor.encode(out);
             out.put_blob(entry.text.as_bytes());
@@ -270,7 +301,9 @@ impl<'a> Want<'a> {
             let id = u32::try_from(head >> 1).map_err(|_| Malformed("integer out of range"))?;
             Ok(Entry { id, lacking: head & 1 == 1, cursor: Cursor::decode(reader)?, text: reader.text()? })
         };
-        let entries = (0..count).map(entry).collect::<Result<_, _>>()?;
+        let mut entries = (0..count).map(entry).collect::<Result<Vec<_>, _>>()?;
+        let offers = entries.extract_if(.., |entry| entry.id >= FIRST_OFFER && entry.cursor == NO_PLACE);
+        let offers = offers.map(|entry| Offer { id: entry.id - FIRST_OFFER, text: entry.text }).collect();
         Ok(Self {
             counter,
             feed,
@@ -285,6 +318,7 @@ impl<'a> Want<'a> {
             cookie,
             holes,
             entries,
+            offers,
             extensions: WantExtensions::read(reader.take(reader.rest().len())?)?,
         })
     }
@@ -310,6 +344,7 @@ mod tests {
             cookie: Some(Cookie([2; 12])),
             holes: Some(Holes { train: 3, missing: (1 << MAX_FRAGMENTS) - 1 }),
             entries: Vec::new(),
+            offers: Vec::new(),
             extensions: WantExtensions::default(),
         }
     }
@@ -318,8 +353,9 @@ mod tests {
     fn requests_round_trip_and_no_prefix_is_read() {
         let cursor = Cursor::from_bytes(&[5, 9, 1]).unwrap();
         let entries = vec![Entry { id: u32::MAX, lacking: true, cursor, text: "SELECT" }];
+        let offers = [0, Offer::MAX_ID].map(|id| Offer { id, text: "SELECT" }).into();
         for request in [
-            Request::Want(Want { entries, ..longest_want() }),
+            Request::Want(Want { entries, offers, ..longest_want() }),
             Request::Want(Want { revision: Revision::default(), ..longest_want() }),
             Request::Want(Want { revision: Revision::TIMELINES, ..longest_want() }),
             Request::Echo(4),
@@ -348,9 +384,10 @@ mod tests {
             nonce: None,
             holes,
             entries,
+            offers: vec![Offer { id: 3, text: "R" }],
             ..longest_want()
         };
-        let fields: [&[u8]; 8] = [
+        let fields: [&[u8]; 9] = [
             b"TPS2",
             &[9, 0, 0, 0, 0, 0, 0, 0],
             &[0, 0x87, 0x80, 0x80, 0x80, 1],
@@ -358,7 +395,8 @@ mod tests {
             &[2, 8, 4, 0b1111_1011, 6],
             &[2; 12],
             &[3, 0x81, 1],
-            &[1, 5, 5, 9, 1, 1, b'Q'],
+            &[2, 5, 5, 9, 1, 1, b'Q'],
+            &[0x86, 0x80, 0x80, 0x80, 0x18, 0x80, 0x80, 0x80, 0x80, 0x80, 0x80, 0x40, 0, 0, 1, b'R'],
         ];
         let mut expected = fields.concat();
         expected.resize(LEAST_WANT_BYTES, 0);

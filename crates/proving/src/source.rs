@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use smallvec::SmallVec;
-use tickproof_core::evidence::Evidence;
+use tickproof_core::evidence::{Bundle, Claim, Evidence};
 use tickproof_core::proof::plan::Plan;
 use tickproof_core::{Cursor, Delegation, Epoch, Feed, Nanos, Nonce, Query, Standing};
 use tickproof_delivery::relay::{Asker, Declined, Job, JobId, Place, Relay, Source, User};
@@ -207,6 +207,11 @@ impl Source for Proving {
         self.newest.iter().for_each(|(view, _)| query.consider_sending_ahead(view));
         self.debts.restore(&mut query, &self.config.feed, self.end)?;
         declined.map_or(Ok(query), Err)
+    }
+
+    fn first_cursor(&self, text: &str, nonce: Nonce, time: &[u8]) -> Option<Cursor> {
+        let Ok(Claim::Time { spread, proof }) = Bundle::new(time).next()? else { return None };
+        proof.first_cursor(&self.config.feed, &text.parse().ok()?, nonce, spread)
     }
 
     fn rewind(&mut self, query: &mut OpenQuery, cursor: Cursor) -> Result<(), Declined> {

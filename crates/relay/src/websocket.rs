@@ -4,7 +4,9 @@
 
 use std::io::{self, ErrorKind, Read, Write};
 
+use data_encoding::BASE64URL_NOPAD;
 use tickproof_feed::wire::UPGRADE;
+use tickproof_protocol::AHEAD;
 use tungstenite::handshake::machine::TryParse;
 use tungstenite::handshake::server::{Request, create_response, write_response};
 use tungstenite::http::HeaderValue;
@@ -36,6 +38,8 @@ pub struct WebSocket {
     /// There once the request has been answered.
     protocol: Option<WebSocketContext>,
     is_feed: bool,
+    /// How many of the stream's next bytes the request has had [ahead](AHEAD).
+    repeated: usize,
 }
 
 /// Stands in for the socket.
@@ -51,13 +55,18 @@ impl WebSocket {
     /// After an error, write `out` and close. [`ErrorKind::ConnectionAborted`] means that the peer said goodbye.
     pub fn receive(&mut self, bytes: &[u8], plain: &mut Vec<u8>, out: &mut Vec<u8>) -> io::Result<()> {
         let Some(protocol) = &mut self.protocol else {
-            let rest = self.read_request(bytes, out).inspect_err(|_| out.extend_from_slice(NO_PAGE))?;
+            let rest =
+                self.read_request(bytes, plain, out).inspect_err(|_| out.extend_from_slice(NO_PAGE))?;
             return rest.map_or(Ok(()), |rest| self.receive(&rest, plain, out));
         };
         let mut buffers = Buffers { unread: bytes, out };
         let (code, reason) = loop {
             match protocol.read(&mut buffers) {
-                Ok(Message::Binary(message)) => plain.extend_from_slice(&message),
+                Ok(Message::Binary(message)) => {
+                    let repeated = self.repeated.min(message.len());
+                    self.repeated -= repeated;
+                    plain.extend_from_slice(&message[repeated..]);
+                }
                 Ok(Message::Text(_)) => break (CloseCode::Unsupported, "only binary is understood".into()),
                 Ok(_) => {}
                 Err(Error::Io(error)) if error.kind() == ErrorKind::WouldBlock => return Ok(()),
@@ -97,7 +106,12 @@ impl WebSocket {
     }
 
     /// Answers the request once it is whole, and returns what followed it.
-    fn read_request(&mut self, bytes: &[u8], out: &mut Vec<u8>) -> io::Result<Option<Vec<u8>>> {
+    fn read_request(
+        &mut self,
+        bytes: &[u8],
+        plain: &mut Vec<u8>,
+        out: &mut Vec<u8>,
+    ) -> io::Result<Option<Vec<u8>>> {
         self.request.extend_from_slice(bytes);
         let allowed = &self.request[..self.request.len().min(MAX_HANDSHAKE_BYTES)];
         let Some((length, mut request)) = Request::try_parse(allowed).map_err(invalid)? else {
@@ -119,7 +133,11 @@ impl WebSocket {
                 request.headers_mut().insert(header, HeaderValue::from_static(token));
             }
         }
+        let ahead = request.uri().query().and_then(|query| query.strip_prefix(AHEAD)).unwrap_or_default();
+        let ahead = BASE64URL_NOPAD.decode(ahead.as_bytes()).unwrap_or_default();
         write_response(out, &create_response(&request).map_err(invalid)?).map_err(invalid)?;
+        plain.extend_from_slice(&ahead);
+        self.repeated = ahead.len();
         let config = WebSocketConfig::default()
             .read_buffer_size(READ_BYTES)
             .max_message_size(Some(MAX_MESSAGE_BYTES))
@@ -195,6 +213,22 @@ mod tests {
             wire.chunks(size).for_each(|bytes| socket.receive(bytes, &mut plain, &mut out).unwrap());
             assert_eq!(plain, stream);
             assert!(out.starts_with(b"HTTP/1.1 101") && out.ends_with(b"\r\n\r\n\x8a\x02hi"));
+        }
+    }
+
+    #[test]
+    fn bytes_in_the_request_are_read_at_once_and_only_once() {
+        for (query, ahead) in
+            [("tickproof=YWJj", "abc"), ("tickproof=", ""), ("tickproof=%", ""), ("key=YWJj", "")]
+        {
+            let request = String::from_utf8_lossy(REQUEST).replace("GET / ", &format!("GET /a?{query} "));
+            let (mut socket, mut plain, mut out) = (WebSocket::default(), Vec::new(), Vec::new());
+            socket.receive(request.as_bytes(), &mut plain, &mut out).unwrap();
+            assert_eq!(plain, ahead.as_bytes());
+            for message in [b"ab", b"cd", b"ef"] {
+                socket.receive(&binary(message, true), &mut plain, &mut out).unwrap();
+            }
+            assert_eq!(plain, b"abcdef");
         }
     }
 

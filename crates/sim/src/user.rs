@@ -7,7 +7,7 @@ use std::time::Duration;
 use tickproof_core::{Epoch, Rejection};
 use tickproof_delivery::{Action, Event, LinkId, QueryId, Start, Subscriber};
 use tickproof_oracle::Seen;
-use tickproof_protocol::Request;
+use tickproof_protocol::{MAX_AHEAD_BYTES, Request};
 
 use crate::judge::Packets;
 use crate::net::{ConnectionId, End, Line, Net, Notice};
@@ -215,8 +215,8 @@ impl User {
             }
             Notice::Readable(id) if let Some((answers, unsent)) = self.opening.remove(&id) => {
                 net.read(id, End::User, browser::ANSWERS[answers].len());
-                if let Some(request) = browser::REQUESTS.get(answers + 1) {
-                    net.write(id, End::User, request);
+                if answers == 0 {
+                    net.write(id, End::User, &browser::upgrade(&unsent[..unsent.len().min(MAX_AHEAD_BYTES)]));
                     self.opening.insert(id, (answers + 1, unsent));
                 } else {
                     net.write(id, End::User, &unsent);

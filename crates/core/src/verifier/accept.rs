@@ -192,7 +192,7 @@ impl Verifier {
         }
 
         self.saw_standing(epoch, proof.head.head.standing, now);
-        self.start_waiting(epoch, made, spread, now);
+        self.start_waiting(nonce, epoch, made, spread, now);
         self.cross(proof.head.head.serial, epoch)?;
         self.set_timers(now);
         Ok(Outcome::Time { epoch, made })

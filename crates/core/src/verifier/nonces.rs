@@ -44,11 +44,6 @@ impl Nonces {
         self.outstanding.clear();
     }
 
-    /// A random number below `limit`, or zero if there is none.
-    pub fn below(&mut self, limit: u64) -> u64 {
-        u64::from_le_bytes(self.draw(0).0.as_chunks().0[0]) % limit.max(1)
-    }
-
     /// Tells nothing of the seed or of any other draw.
     fn draw(&mut self, salt: Nanos) -> Nonce {
         self.drawn += 1;

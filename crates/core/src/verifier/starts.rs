@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use super::replay::Replay;
 use super::{Event, Nanos, SECOND, Verifier};
+use crate::proof::plan::Plan;
 use crate::series::Series;
-use crate::{Epoch, HistoryMark, Query, QueryError, QueryId, TimeProof, Timetable};
+use crate::{Cursor, Epoch, Feed, HistoryMark, Nonce, Query, QueryError, QueryId, TimeProof, Timetable};
 
 /// Where a query's results begin.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,7 +32,37 @@ impl Start {
     }
 }
 
+impl TimeProof {
+    /// The cursor that a [foreseeable](Verifier::is_foreseeable) query has once this has started it, with the advice
+    /// `spread`. There is none unless it answers `nonce`. A relay can so send the first window without being asked again.
+    pub fn first_cursor(&self, feed: &Feed, query: &Query, nonce: Nonce, spread: u8) -> Option<Cursor> {
+        (self.path.root(nonce) == self.details.nonces).then_some(())?;
+        let step = Timetable::new(feed, query).ok()?.step();
+        let present = Epoch(self.head.head.epoch.0 + delay(feed, nonce, spread) % step);
+        Some(Series::new(feed, query, present).ok()?.subscription()?.cursor())
+    }
+}
+
+/// By how many epochs, less whole steps, a nonce's queries start after its own. They share it, and so fall due together and
+/// share their packets. The advice is unproven, so it may delay a first result by less than a step and a second.
+fn delay(feed: &Feed, nonce: Nonce, spread: u8) -> u64 {
+    let spread = u64::from(spread).min(SECOND.cast_unsigned() / feed.epoch_ns);
+    u64::from_le_bytes(nonce.0.as_chunks().0[0]) % spread.max(1)
+}
+
 impl Verifier {
+    /// Whether a query waits for a nonce, whose answer alone decides its [first cursor](TimeProof::first_cursor). The
+    /// rules of a zone may differ between releases, and a running start depends on the subscriber.
+    pub fn is_foreseeable(&self, query: QueryId) -> bool {
+        self.queries.get(query).is_some_and(|slot| {
+            let may_run_up = |plan: Plan| plan.may_go_ahead() && plan.is_aligned();
+            slot.series.is_none()
+                && slot.replay.is_none()
+                && slot.query.anchor.is_none()
+                && !Plan::new(self.keyring.feed(), &slot.query).is_ok_and(may_run_up)
+        })
+    }
+
     /// With `confirms`, a query of the past also waits until the present is known, and then takes only updates that
     /// were signed about then or later. Without it, a relay can serve such a query from a history that has been given up.
     pub fn confirming(self, confirms: bool) -> Self {
@@ -91,18 +122,12 @@ impl Verifier {
         }
     }
 
-    /// Starts the queries that waited for a nonce, which was `made` then and committed in `epoch`.
-    pub(super) fn start_waiting(&mut self, epoch: Epoch, made: Nanos, spread: u8, now: Nanos) {
-        // The advice is unproven, so it may delay a first result by less than a step and a second.
-        let spread = u64::from(spread).min((SECOND / self.clock.span(1)).cast_unsigned());
-        // One draw for all, so that queries that start together fall due together and share their packets.
-        let mut drawn = None;
+    /// Starts the queries that waited for `nonce`, which was `made` then and committed in `epoch`.
+    pub(super) fn start_waiting(&mut self, nonce: Nonce, epoch: Epoch, made: Nanos, spread: u8, now: Nanos) {
+        let delay = delay(self.keyring.feed(), nonce, spread);
         for query in self.queries().collect::<Vec<_>>() {
             if let Some(slot) = self.queries.get(query).filter(|slot| slot.awaits(made)) {
-                let phase = match slot.replay {
-                    Some(_) => 0,
-                    None => *drawn.get_or_insert_with(|| self.nonces.below(spread)) % slot.step,
-                };
+                let phase = if slot.replay.is_some() { 0 } else { delay % slot.step };
                 self.start_at_present(query, Epoch(epoch.0 + phase), now);
             }
         }

@@ -1,7 +1,7 @@
 //! Whatever its caller does, a verifier gives each result once and in order.
 
 use rand::prelude::*;
-use tickproof_core::evidence::{Bundle, Place};
+use tickproof_core::evidence::{Bundle, Claim, Place};
 use tickproof_core::{Epoch, Event, Keyring, MS, Outcome, Query, QueryId, Rejection, Start, Verifier};
 
 use crate::rig::{COUNT, Exchange, User, end};
@@ -104,6 +104,48 @@ fn a_relay_spreads_first_results_by_less_than_a_step_and_a_second() {
             dues[0]
         });
         assert!(std::collections::BTreeSet::from(firsts).into_iter().eq(10..10 + phases), "{every} {spread}");
+    }
+}
+
+#[test]
+fn a_relay_foresees_just_the_cursor_that_a_nonces_answer_gives() {
+    const BOARD: &str = "SELECT symbol, count FROM trades WHERE qty > 1 GROUP BY symbol";
+    let (mut exchange, rng) = (Exchange::new(40), &mut StdRng::seed_from_u64(0));
+    let cases = [
+        (format!("{COUNT} EVERY 700ms"), Start::Now, true),
+        (format!("{COUNT} EVERY 2s ALIGNED"), Start::Now, true),
+        (format!("{BOARD} WINDOW 1h EVERY 1s"), Start::Now, true),
+        ("SELECT symbol, close FROM trades GROUP BY symbol SINCE EACH 3s EVERY 1s".into(), Start::Now, true),
+        ("SELECT * FROM trades WINDOW 2s".into(), Start::Now, true),
+        (format!("{BOARD} WINDOW 5s EVERY 5s ALIGNED"), Start::Now, false),
+        (format!("{COUNT} EVERY 1h ALIGNED TO '09:30 America/New_York'"), Start::Now, false),
+        (COUNT.into(), Start::Newest, false),
+        (COUNT.into(), Start::At(Epoch(3)), false),
+    ];
+    for _ in 0..40 {
+        let verifier = Verifier::new(Keyring::new(exchange.feed, 0), rng.random(), false).confirming(true);
+        let mut user = User { verifier, ..User::new(&exchange) };
+        let queries = cases.each_ref().map(|(text, start, _)| user.subscribe(text, *start));
+        assert_eq!(
+            queries.map(|query| user.verifier.is_foreseeable(query)),
+            cases.each_ref().map(|case| case.2)
+        );
+        let [nonce, other] = [(); 2].map(|()| user.verifier.nonce(0));
+        let answer = exchange.answer(nonce, rng.random_range(0..15));
+        user.receive(&answer).unwrap();
+        let Some(Ok(Claim::Time { spread, proof })) = Bundle::new(&answer).last() else { panic!("no time") };
+        for (id, _) in queries.into_iter().zip(&cases).filter(|(_, case)| case.2) {
+            let (query, cursor) =
+                (user.verifier.query(id).unwrap(), user.verifier.progress(id).unwrap().cursor);
+            assert_eq!(
+                proof.first_cursor(&exchange.feed, query, nonce, spread),
+                Some(cursor),
+                "{}",
+                query.text
+            );
+            assert_eq!(proof.first_cursor(&exchange.feed, query, other, spread), None);
+            assert!(!user.verifier.is_foreseeable(id));
+        }
     }
 }
 

@@ -89,6 +89,7 @@ impl<S: Source> Relay<S> {
             .is_some_and(|lease| lease.is_open && lease.birth == asker.birth)
         {
             self.tell_evidence(asker.slot, Advice { resent: true, ..self.advice(asker.slot, now) }, evidence);
+            self.start_offers(asker.slot, evidence);
             self.file(asker.slot, Queue::Repairs, now);
         }
     }
@@ -99,6 +100,7 @@ impl<S: Source> Relay<S> {
     }
 
     pub(super) fn read_datagram_want(&mut self, slot: u32, path: Path, want: &Want<'_>, now: Nanos) {
+        self.read_offers(slot, want);
         for index in (0..self.leases[slot as usize].queries.len()).rev() {
             let id = self.leases[slot as usize].queries[index].id;
             if want.entries.iter().all(|entry| entry.id != id) {
@@ -198,6 +200,7 @@ impl<S: Source> Relay<S> {
     }
 
     fn read_stream_want(&mut self, slot: u32, want: &Want<'_>, now: Nanos) {
+        self.read_offers(slot, want);
         self.renew(slot, want, now);
         want.entries.iter().for_each(|entry| self.read_entry(slot, entry));
         // Proxies cut a connection on which the relay says nothing.
@@ -275,7 +278,7 @@ impl<S: Source> Relay<S> {
         Ok(())
     }
 
-    fn add_query(&mut self, slot: u32, entry: &Entry<'_>) -> Result<(), Declined> {
+    pub(super) fn add_query(&mut self, slot: u32, entry: &Entry<'_>) -> Result<(), Declined> {
         let (lease, most) = (&mut self.leases[slot as usize], self.limits.queries_per_subscriber);
         if lease.queries.len() >= most {
             return Err(Declined(

@@ -33,6 +33,9 @@ pub trait Source {
     /// Starts a query at its cursor. Both come from `user`, a stranger who says which `revision` its client has.
     fn open(&mut self, user: User, entry: &Entry<'_>, revision: Revision) -> Result<Self::Stream, Declined>;
 
+    /// Where a query [starts](tickproof_core::TimeProof::first_cursor), if this `time` proof answers `nonce`.
+    fn first_cursor(&self, text: &str, nonce: Nonce, time: &[u8]) -> Option<Cursor>;
+
     /// Moves a stream back or ahead to another cursor.
     fn rewind(&mut self, stream: &mut Self::Stream, cursor: Cursor) -> Result<(), Declined>;
 

@@ -9,9 +9,9 @@ use tickproof_core::{Event, Nanos, QueryId, Rejection, Timeline};
 use super::Subscriber;
 use super::receive::Origin;
 use super::search::No;
-use super::state::{AtHome, BadTrain, Role};
+use super::state::{AtHome, BadTrain, Offered, Role};
 use super::transport::Transport;
-use crate::tuning::{FREE_FAILURES, MARGIN, WASTE, WASTED_FRAME_BYTES, WASTED_UPDATE_BYTES};
+use crate::tuning::{FREE_FAILURES, LEASE, MARGIN, WASTE, WASTED_FRAME_BYTES, WASTED_UPDATE_BYTES};
 
 fn is_for_want_of_key(rejection: Rejection) -> bool {
     matches!(rejection, Rejection::UnknownKey(_) | Rejection::KeyOutsideSpan(..))
@@ -19,15 +19,17 @@ fn is_for_want_of_key(rejection: Rejection) -> bool {
 
 impl Subscriber {
     /// Whether a claim that has failed may be a true answer to a cursor that the verifier has changed since. Home has
-    /// been told the new one, so that can be only until it has answered.
-    pub(super) fn may_answer_old_cursor(&self, contact: usize, claim: &Claim<'_>) -> bool {
+    /// been told the new one, so that can be only until it has answered. An offer is like such a cursor.
+    pub(super) fn may_answer_old_cursor(&self, contact: usize, claim: &Claim<'_>, now: Nanos) -> bool {
         let (Claim::Update { update, .. }, contact) = (claim, &self.contacts[contact]) else { return false };
         let id = QueryId(update.id);
         self.find(id).zip(self.verifier.progress(id)).is_some_and(|(index, progress)| {
             let may_be_old =
                 progress.is_joining() || (update.method == Method::Held && !progress.cursor.held);
-            contact.enlisted_at <= self.queries[index].changed_at
-                && (may_be_old || contact.role != Role::Home)
+            let has_guessed = contact.offered == Offered::InVain && now - contact.enlisted_at < LEASE;
+            has_guessed
+                || contact.enlisted_at <= self.queries[index].changed_at
+                    && (may_be_old || contact.role != Role::Home)
         })
     }
 

@@ -8,7 +8,7 @@ use tickproof_core::{Event, MS, Nanos, QueryId, Refusal, SECOND};
 use super::Subscriber;
 use super::receive::{Effect, Origin};
 use super::search::No;
-use super::state::{AtHome, Role, Ticket, Tracked};
+use super::state::{AtHome, Offered, Role, Ticket, Tracked};
 use super::transport::Transport;
 use crate::tuning::{PATIENT, PEAK_MEMORY, RENEWAL};
 
@@ -151,6 +151,10 @@ impl Subscriber {
         let has_other = (self.contacts.iter().enumerate())
             .any(|(other, it)| other != index && it.role == Role::Candidate && it.ticket.is_some());
         let contact = &mut self.contacts[index];
+        // It has passed no nonce on.
+        if matches!(contact.offered, Offered::With(_)) {
+            contact.offered = Offered::Nothing;
+        }
         if contact.role == Role::Home || (contact.role == Role::Candidate && !has_other) {
             let ask_at = now + (Nanos::from(millis) * MS).clamp(PATIENT.first, PATIENT.longest);
             contact.ticket =

@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use rand::Rng;
-use tickproof_core::{Epoch, Nanos, QueryId};
+use tickproof_core::{Epoch, NEVER, Nanos, QueryId};
 use tickproof_protocol::{
-    Cookie, Entry, FeedPrefix, Holes, Intent, Request, Revision, SAFE_DATAGRAM_BYTES, Tag, Want,
+    Cookie, Entry, FeedPrefix, Holes, Intent, Offer, Request, Revision, SAFE_DATAGRAM_BYTES, Tag, Want,
 };
 
 use super::Subscriber;
-use super::state::{AtHome, Contact, Role, Tracked};
+use super::state::{AtHome, Contact, Offered, Role, Tracked};
 use super::transport::{Link, Transport};
 use crate::secret;
 use crate::tuning::LONGEST_WAIT;
@@ -75,18 +75,31 @@ impl Subscriber {
         let (is_probe, repeats) = (self.needs_stream(index, now), cookie.is_some());
         let (cookie, holes) = self.contacts[index].link.begin_want(cookie, names_holes, now);
         let header = Want { cookie, holes, ..self.header(index, &ids, repeats, now) };
+        // A Want without a lease only draws a cookie.
+        let suits = header.nonce.is_some() && self.contacts[index].link.has_lease() && ids.is_empty();
+        let offers = self.offer(index, suits, now);
         let entries = if is_probe { Vec::new() } else { self.entries(index, &ids, holes, now) };
         let is_lacking = entries.iter().any(|entry| entry.lacking);
-        let datagram = self.contacts[index].link.datagram(&Request::Want(Want { entries, ..header }));
+        let datagram = self.contacts[index].link.datagram(&Request::Want(Want {
+            entries,
+            offers: self.offers(&offers),
+            ..header
+        }));
         self.outbox.push(datagram);
         if is_home {
             (self.home.is_confused, self.home.asked_at) = (false, now);
             if is_lacking {
                 self.await_repair(index, now);
             }
-            self.queries
-                .iter_mut()
-                .for_each(|query| query.has_gap &= query.at_home != AtHome::Asked(Transport::Datagrams));
+            let timetable = self.timetable(now);
+            for query in
+                self.queries.iter_mut().filter(|it| it.at_home == AtHome::Asked(Transport::Datagrams))
+            {
+                query.has_gap = false;
+                if query.missed_at(timetable) <= now {
+                    query.expected_at = NEVER;
+                }
+            }
         }
     }
 
@@ -101,6 +114,8 @@ impl Subscriber {
                 header.intent = Intent::Resume;
             }
         }
+        let offers = self.offer(index, header.nonce.is_some() && ids.is_empty(), now);
+        let mut header = Want { offers: self.offers(&offers), ..header };
         let mut entries = self.entries(index, ids, None, now).into_iter().peekable();
         loop {
             // The last may take a frame past a datagram's size by the longest query, which a frame allows.
@@ -215,15 +230,40 @@ impl Subscriber {
             cookie: None,
             holes: None,
             entries: Vec::new(),
+            offers: Vec::new(),
             extensions: Default::default(),
         }
+    }
+
+    /// Chooses the queries that a contact may start as it answers the nonce of the Want that is being made, if that `suits`.
+    fn offer(&mut self, contact: usize, suits: bool, now: Nanos) -> Vec<QueryId> {
+        let (contact, mut room) = (&mut self.contacts[contact], Room::default());
+        if !suits || contact.offered != Offered::Nothing {
+            return Vec::new();
+        }
+        let may_start = |query: &&Tracked| {
+            query.id.0 <= Offer::MAX_ID && self.verifier.is_foreseeable(query.id) && room.take(query)
+        };
+        let ids = Vec::from_iter(self.queries.iter().filter(may_start).map(|query| query.id));
+        if !ids.is_empty() {
+            contact.offered = Offered::With(now);
+        }
+        ids
+    }
+
+    fn offers(&self, ids: &[QueryId]) -> Vec<Offer<'_>> {
+        let offer = |id: &QueryId| Some(Offer { id: id.0, text: self.verifier.query(*id)?.sent_text() });
+        ids.iter().filter_map(offer).collect()
     }
 
     fn entries(&self, contact: usize, ids: &[QueryId], holes: Option<Holes>, now: Nanos) -> Vec<Entry<'_>> {
         let (timetable, is_candidate) = (self.timetable(now), self.contacts[contact].role == Role::Candidate);
         let entry = |id: &QueryId| {
             let query = &self.queries[self.find(*id)?];
-            let lacking = is_candidate || holes.is_some() || query.has_gap || query.late_at(timetable) <= now;
+            let lacking = is_candidate
+                || holes.is_some()
+                || query.has_gap
+                || query.late_at(timetable).min(query.missed_at(timetable)) <= now;
             let cursor = self.verifier.progress(*id)?.cursor;
             let (parsed, is_eager) =
                 (self.verifier.query(*id)?, query.is_eager || self.contacts[contact].link.is_far());

@@ -95,6 +95,7 @@ impl Counter {
             nonce: None,
             cookie,
             holes: None,
+            offers: Vec::new(),
             extensions: Default::default(),
             entries: (0..)
                 .zip(&*queries)

@@ -37,6 +37,7 @@ pub(super) fn relay(address: &str, feed: &Feed) -> Result<()> {
         nonce: Some(Digest(rand::random())),
         cookie: None,
         holes: None,
+        offers: Vec::new(),
         extensions: Default::default(),
         entries: Vec::new(),
     };

@@ -184,7 +184,8 @@ impl Ear {
     fn open(orders: &Orders, place: u32, tls: Option<Arc<ClientConfig>>) -> io::Result<Self> {
         if !orders.peer.uses_datagrams() {
             let mut link = Dialled::open(orders.address, &Origin { place, ports: None })?;
-            tls.map(Browser::new).transpose()?.into_iter().for_each(|browser| link.speak_as(browser));
+            let browser = tls.map(|tls| Browser::new(tls, 0)).transpose()?;
+            browser.into_iter().for_each(|browser| link.speak_as(browser));
             return Ok(Self::Stream(link));
         }
         let socket = bind_datagrams(orders.address, &Origin { place, ports: None })?;

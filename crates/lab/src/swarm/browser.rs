@@ -5,8 +5,10 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Result;
+use data_encoding::BASE64URL_NOPAD;
 use mio::net::TcpStream;
 use rustls::{ClientConfig, ClientConnection, NamedGroup, RootCertStore, Stream};
+use tickproof_protocol::AHEAD;
 use tungstenite::protocol::{Role, WebSocketConfig, WebSocketContext};
 use tungstenite::{Bytes, Message};
 
@@ -14,7 +16,8 @@ use tungstenite::{Bytes, Message};
 pub const CERTIFICATE_FILE: &str = "tls-cert";
 pub const KEY_FILE: &str = "tls-key";
 const NAME: &str = "relay";
-const REQUEST: &[u8] = b"GET / HTTP/1.1\r\nHost: relay\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n\
+/// What follows the request's path.
+const REQUEST: &str = "HTTP/1.1\r\nHost: relay\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n\
     Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n";
 
 /// Writes a certificate and its key into `dir`. Returns the certificate, and the flags that give a relay both.
@@ -48,6 +51,8 @@ pub fn trusting(certificate: &[u8]) -> Result<Arc<ClientConfig>> {
 /// One connection's layers.
 pub struct Browser {
     tls: ClientConnection,
+    /// How many of the stream's first bytes the request may have [ahead](AHEAD), until it has been made.
+    ahead_bytes: Option<usize>,
     /// The answer to the request, until it is whole.
     response: Option<Vec<u8>>,
     socket: WebSocketContext,
@@ -55,17 +60,29 @@ pub struct Browser {
 }
 
 impl Browser {
-    pub fn new(config: Arc<ClientConfig>) -> io::Result<Self> {
-        let mut tls = ClientConnection::new(config, NAME.try_into().expect("it is a name"))
+    pub fn new(config: Arc<ClientConfig>, ahead_bytes: usize) -> io::Result<Self> {
+        let tls = ClientConnection::new(config, NAME.try_into().expect("it is a name"))
             .map_err(io::Error::other)?;
-        tls.writer().write_all(REQUEST)?;
         let socket =
             WebSocketContext::new(Role::Client, Some(WebSocketConfig::default().read_buffer_size(4096)));
-        Ok(Self { tls, response: Some(Vec::new()), socket, unread: Bytes::new() })
+        Ok(Self {
+            tls,
+            ahead_bytes: Some(ahead_bytes),
+            response: Some(Vec::new()),
+            socket,
+            unread: Bytes::new(),
+        })
     }
 
     /// Sends `unsent` as a message, once the relay has answered the request.
     pub fn send(&mut self, stream: &mut TcpStream, unsent: &mut Vec<u8>) -> io::Result<()> {
+        if let Some(most) = self.ahead_bytes.take() {
+            let query = match &unsent[..unsent.len().min(most)] {
+                [] => String::new(),
+                ahead => format!("?{AHEAD}{}", BASE64URL_NOPAD.encode(ahead)),
+            };
+            self.tls.writer().write_all(format!("GET /{query} {REQUEST}").as_bytes())?;
+        }
         let stream = &mut Stream::new(&mut self.tls, stream);
         while let Some(response) = &mut self.response {
             let mut byte = [0];

@@ -346,6 +346,7 @@ impl Guest {
         if self.visit.transport == Transport::Browser {
             link.speak_as(Browser::new(
                 turn.scene.tls.clone().expect("a crowd with browsers has a certificate"),
+                tickproof_protocol::MAX_AHEAD_BYTES,
             )?);
         }
         link.register(turn.registry, Token(turn.token.0 | bit_of(id)))?;

@@ -187,6 +187,7 @@ impl Peer {
             nonce,
             cookie: if let Way::Datagrams { cookie, .. } = &mut self.way { cookie.take() } else { None },
             holes: None,
+            offers: Vec::new(),
             extensions: Default::default(),
             entries,
         };

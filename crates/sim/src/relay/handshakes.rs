@@ -1,11 +1,12 @@
 //! A relay's side of browsers' connections, until they carry the protocol.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
-use crate::browser::ANSWERS;
+use crate::browser::{ANSWERS, REQUESTS};
 use crate::ms;
 use crate::net::{ConnectionId, End, Net};
 
@@ -16,6 +17,8 @@ const LONGEST_WAIT: Duration = ms(100);
 pub(super) struct Handshakes {
     /// Whether each has had its hello answered.
     opening: FxHashMap<ConnectionId, bool>,
+    /// Where each has its repeated bytes, counted from what it brings next, until they have passed.
+    repeats: FxHashMap<ConnectionId, Range<usize>>,
     hellos: VecDeque<(Duration, ConnectionId)>,
 }
 
@@ -26,19 +29,33 @@ impl Handshakes {
 
     pub fn forget(&mut self, id: ConnectionId) {
         self.opening.remove(&id);
+        self.repeats.remove(&id);
     }
 
     pub fn is_opening(&self, id: ConnectionId) -> bool {
         self.opening.contains_key(&id)
     }
 
-    /// Takes the next message of a connection that is opening.
-    pub fn hear(&mut self, id: ConnectionId, net: &mut Net) {
-        if self.opening[&id] {
-            self.forget(id);
-            net.write(id, End::Relay, ANSWERS[1]);
-        } else {
-            self.hellos.push_back((net.now(), id));
+    /// Takes a connection's next bytes, and leaves those that are the protocol's.
+    pub fn hear(&mut self, id: ConnectionId, bytes: &mut Vec<u8>, net: &mut Net) {
+        match self.opening.get(&id) {
+            Some(false) => {
+                bytes.clear();
+                self.hellos.push_back((net.now(), id));
+            }
+            Some(true) => {
+                let ahead = usize::from(u16::from_le_bytes([bytes[0], bytes[1]]));
+                bytes.drain(..REQUESTS[1].len());
+                self.forget(id);
+                self.repeats.insert(id, ahead..2 * ahead);
+                net.write(id, End::Relay, ANSWERS[1]);
+            }
+            None => {}
+        }
+        if let Some(Range { start, end }) = self.repeats.remove(&id) {
+            let length = bytes.len();
+            bytes.drain(start.min(length)..end.min(length));
+            self.repeats.extend((end > length).then(|| (id, start.saturating_sub(length)..end - length)));
         }
     }
 

@@ -57,6 +57,7 @@ fn want(world: &World, entries: Vec<Entry<'static>>) -> Want<'static> {
         nonce: None,
         cookie: None,
         holes: None,
+        offers: Vec::new(),
         extensions: Default::default(),
         entries,
     }

@@ -6,6 +6,7 @@ mod exits;
 mod forgers;
 mod greed;
 mod honest;
+mod joins;
 mod known_issues;
 mod large;
 mod paths;

@@ -135,7 +135,9 @@ fn far_prefix(symbols: u32, one_way_ms: u64) -> World {
     world.exchange.trading = Trading::Few(4);
     delay(&mut world, 0, one_way_ms);
     world.run(8000);
-    world.join(&["SELECT count FROM trades WHERE symbol LIKE 'A%' WINDOW 1s"]);
+    // No relay foresees this start, so the query begins a round trip behind.
+    let user = world.join(NO_QUERY);
+    world.subscribe(user, "SELECT count FROM trades WHERE symbol LIKE 'A%' WINDOW 1s", Start::Newest);
     world.run(40_000);
     world
 }

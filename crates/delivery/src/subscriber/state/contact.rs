@@ -48,6 +48,7 @@ pub struct Contact {
     pub active_at: Nanos,
     /// Whether its last Want had a nonce.
     pub has_nonce: bool,
+    pub offered: Offered,
     /// How often it has been asked again, for an update that missed the cursor or for a nonce that was slow.
     pub retries: u8,
     /// How long its connection took to bring anything, if it was asked for something prompt.
@@ -67,6 +68,18 @@ pub struct Contact {
     pub is_awaited: bool,
     /// Until when it is kept beyond the usual time, in case its proof takes long.
     pub kept_until: Option<Nanos>,
+}
+
+/// What has come of the queries that a contact was offered, which it is once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Offered {
+    Nothing,
+    /// They went with the nonce that was made then.
+    With(Nanos),
+    /// Its answer to that nonce has started them.
+    Rightly,
+    /// Another answer came first, so it may have started them elsewhere.
+    InVain,
 }
 
 /// What a contact's pings have shown.
@@ -209,6 +222,7 @@ impl Contact {
             key_serial,
             active_at: now,
             has_nonce: false,
+            offered: Offered::Nothing,
             retries: 0,
             opening: None,
             pings: Pings::default(),

@@ -10,7 +10,7 @@ mod ranking;
 mod relays;
 mod scene;
 
-pub use contact::{BadTrain, Contact, Contacts, Role, Ticket};
+pub use contact::{BadTrain, Contact, Contacts, Offered, Role, Ticket};
 pub use deadline::{Deadline, Probation, Timetable};
 pub use home::Home;
 pub use nonces::Nonces;

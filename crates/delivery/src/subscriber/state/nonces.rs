@@ -108,6 +108,11 @@ impl Nonces {
         self.asked_at.map_or(NEVER, |at| at + if !has_bound { TIGHT_NONCE } else { PATIENT.longest / 2 })
     }
 
+    /// Whether home has left one unanswered that is no younger than one that was `made` then.
+    pub fn was_asked_by(&self, made: Nanos) -> bool {
+        self.asked_at.is_some_and(|at| at <= made)
+    }
+
     /// Takes in the answer to a nonce that was `made` then.
     pub fn note_answered(&mut self, clock: &Clock, made: Nanos, random: u32, now: Nanos) {
         let is_slow = now - made > clock.span(2) + TIGHT_NONCE;

@@ -47,6 +47,8 @@ pub struct Tracked {
     pub failures: u8,
     /// However late it is, it is not overdue before this while home is active.
     pub grace: Nanos,
+    /// When the start of its first window should have come, until that is asked for again. A relay that is still at work ignores that.
+    pub expected_at: Nanos,
     /// When an update of it last verified.
     pub advanced_at: Nanos,
     /// When the first piece of its first window did, until it has the last.
@@ -115,6 +117,7 @@ impl Tracked {
             changed_at: -NEVER,
             failures: 0,
             grace: 0,
+            expected_at: NEVER,
             advanced_at: now,
             first_piece_at: None,
             is_aside: false,
@@ -142,7 +145,7 @@ impl Tracked {
         self.first_piece_at.take_if(|_| !self.is_joining);
         self.grace = earned.min(now + PIECE_TIME).max(if self.is_joining { self.grace } else { 0 });
         (self.advanced_at, self.has_gap, self.rewound_to) = (now, false, None);
-        self.failures = 0;
+        (self.failures, self.expected_at) = (0, NEVER);
         self.forget_refusals();
     }
 
@@ -171,6 +174,13 @@ impl Tracked {
             (_, Some(timetable)) => timetable.deadline(due),
             (_, None) => self.grace.max(self.advanced_at + PIECE_TIME),
         }
+    }
+
+    /// When the first train of its first window counts as lost, though not yet as late.
+    #[inline]
+    pub fn missed_at(&self, timetable: Option<Timetable>) -> Nanos {
+        let due = timetable.zip(self.due).filter(|_| self.expected_at < NEVER);
+        due.map_or(NEVER, |(timetable, due)| timetable.deadline(due).max(self.expected_at))
     }
 
     /// When to act on that. Grace ends early if home has been silent since `active_at`.

@@ -86,7 +86,7 @@ impl Scene<'_> {
             if query.at_home == AtHome::Asked(Transport::Datagrams) {
                 // Late updates that come in sequence are not lost, and a loss among them shows as a gap.
                 let next_at = if self.home.deadline.lags() { active_at + SECOND + timeout } else { -NEVER };
-                survey.lost_at = survey.lost_at.min(overdue_at.max(next_at));
+                survey.lost_at = survey.lost_at.min(overdue_at.min(query.missed_at(timetable)).max(next_at));
                 survey.has_gap |= query.has_gap;
             }
             if overdue_at <= now {
