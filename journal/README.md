@@ -18,6 +18,8 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | [small-proofs](small-proofs.md) | Format 2: each mechanism's gain, the sweep of the language, and what lost |
 | [short-forms](short-forms.md) | Held siblings, summaries left out and short rungs, and why lists and two bounds stay dear |
 | [following-lanes](following-lanes.md) | A subscriber holds its leaves, and a catch-up replays the updates missed |
+| [quotes](quotes.md) | The format of quotes and movers, which take the place of followed lanes and the signed cut for live lists and alerts |
+| [edited-lists](edited-lists.md) | An edited list is asked for in two hidden parts |
 | [signed-cut](signed-cut.md) | The exchange signs nodes across a directory that has its busy lanes first |
 | [ladders](ladders.md) | Sums by size and by price, for quiet lanes too |
 | [tables-and-tiles](tables-and-tiles.md) | Columns, tiles and eras for a row of every symbol |

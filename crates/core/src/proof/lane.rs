@@ -21,8 +21,6 @@ pub const SAME: u8 = 4;
 pub const AMENDED: u8 = 8;
 /// An update by lanes starts with this if it proves a result anew because an amendment has disturbed it.
 pub const RESTATES: u8 = 16;
-/// An update of a prefix starts with this if the rest is an update of its [board](super::plan::Plan::board).
-pub const BY_BOARD: u8 = 32;
 /// Paths that refer to the siblings of the last ones start with this, and then how many those were.
 pub const ON_SIBLINGS: u8 = 0;
 

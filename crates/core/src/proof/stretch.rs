@@ -8,12 +8,46 @@ use super::schedule::Schedule;
 use crate::codec::{Encoded, Malformed, Reader};
 use crate::{Epoch, Stint};
 
+/// An update of a prefix starts with this if the rest is an update of its [board](Plan::board).
+const BY_BOARD: u8 = 32;
 /// An update that builds on a [`Stretch`] starts with this, and then says which. No lane and no varint starts so.
-pub const ON_STRETCH: [u8; 2] = [0x80, 0];
+const ON_STRETCH: [u8; 2] = [0x80, 0];
 /// How many epochs past the next result a stretch may serve. That bounds the notices which a subscriber keeps.
 pub const MAX_SERVED_EPOCHS: u64 = 1 << 15;
 /// A stretch may be replaced once it is so many epochs old. Until then, one piece holds all later notices.
 const FRESH_EPOCHS: u64 = 512;
+
+/// What an update says that it builds on, before its lanes or tables.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Basis {
+    /// See [`Cursor::by_board`](crate::Cursor::by_board).
+    pub by_board: Option<bool>,
+    /// The notices that it does not show.
+    pub stretch: Option<Stretch>,
+}
+
+impl Basis {
+    /// Appends it.
+    #[inline]
+    pub fn put(&self, out: &mut Vec<u8>) {
+        out.extend((self.by_board == Some(true)).then_some(BY_BOARD));
+        if let Some(stretch) = self.stretch {
+            out.extend(ON_STRETCH);
+            stretch.encode(out);
+        }
+    }
+
+    /// Reads that of a query which `has_board` or not.
+    #[inline]
+    pub(crate) fn read(has_board: bool, reader: &mut Reader<'_>) -> Result<Self, Malformed> {
+        let by_board = has_board.then(|| reader.skip(BY_BOARD));
+        let stretch = reader.rest().starts_with(&ON_STRETCH).then(|| {
+            reader.take(ON_STRETCH.len())?;
+            Stretch::decode(reader)
+        });
+        Ok(Self { by_board, stretch: stretch.transpose()? })
+    }
+}
 
 /// The notices that a subscriber has verified, in every log that its query can need.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

@@ -64,6 +64,9 @@ impl Quoted {
         let reader = &mut Reader::new(payload);
         let (signed, count) = (SignedStatement::decode(reader)?, reader.length()?);
         let start = payload.len() - reader.rest().len();
+        if count > MAX_QUOTES {
+            return Err(Malformed("too many updates in one frame"));
+        }
         for _ in 0..count {
             if !(1..=signed.statement.edge()).contains(&Entry::read(reader)?.epochs) {
                 return Err(Malformed("epoch out of range"));

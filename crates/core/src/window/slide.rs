@@ -9,26 +9,23 @@ use super::table::TableWindow;
 use super::{Subscription, TableCache, Window, netted, table_cache};
 use crate::advance::Advance;
 use crate::answer::{Answer, Content, Groups, Rows};
-use crate::codec::{Encoded, Reader};
+use crate::codec::Reader;
 use crate::evidence::{Method, Update};
 use crate::proof::ahead::Form;
-use crate::proof::lane::{BY_BOARD, RESTATES};
+use crate::proof::lane::RESTATES;
 use crate::proof::quoted::Statement;
-use crate::proof::stretch::{ON_STRETCH, Stretch};
+use crate::proof::stretch::Basis;
 use crate::query::{MAX_NAMED_LANES, Projection};
 use crate::verify::{Finding, HeldLogs, Lane, Lanes, Notice, Quoted, Root, Walk, Words, open_lanes};
 use crate::{Column, Epoch, Feed, Format, Head, Keyring, Rejection, Restated, Stint, Symbol, format1};
 
 const OTHER_METHOD: Rejection = Rejection::Shape("the method is another query's");
 
-/// What an update says before its lanes or tables.
+/// An update whose start has been read.
 #[derive(Clone, Copy)]
 struct Header<'a> {
     format: Format,
-    /// See [`Cursor::by_board`](crate::Cursor::by_board).
-    by_board: Option<bool>,
-    /// Whether it builds on the notices that are held.
-    is_on_stretch: bool,
+    basis: Basis,
     /// The rest.
     proof: &'a [u8],
 }
@@ -68,11 +65,14 @@ impl Subscription {
     ) -> Result<Vec<Answer>, Rejection> {
         let header = self.decode(signed_for, root, update)?;
         if update.is_piece() {
-            let plan =
-                self.board.as_ref().filter(|_| header.by_board == Some(true)).map_or(&self.plan, |it| &it.0);
+            let plan = self
+                .board
+                .as_ref()
+                .filter(|_| header.basis.by_board == Some(true))
+                .map_or(&self.plan, |it| &it.0);
             let place = (plan, self.schedule, update.from.0);
-            HeldLogs::take_piece(&mut self.logs, header.is_on_stretch, place, root, header.proof)?;
-            self.by_board = header.by_board;
+            HeldLogs::take_piece(&mut self.logs, header.basis.stretch.is_some(), place, root, header.proof)?;
+            self.by_board = header.basis.by_board;
             return Ok(Vec::new());
         }
         let old_head = root.head().filter(|_| header.format == Format::One);
@@ -131,8 +131,7 @@ impl Subscription {
         })?;
         self.history.check_timeline(statement.serial)?;
 
-        let header =
-            Header { format: Format::Two, by_board: None, is_on_stretch: false, proof: update.proof };
+        let header = Header { format: Format::Two, basis: Basis::default(), proof: update.proof };
         let mut answers = self.check_and_commit(header, update, statement.serial, |slide| {
             let (pass, names) =
                 (slide.advance.entering(), slide.advance.plan.symbols.as_deref().unwrap_or_default());
@@ -185,7 +184,7 @@ impl Subscription {
         held: Held,
         (serial, stint): (u32, Stint),
     ) -> Option<Answer> {
-        let header = Header { format: Format::Two, by_board: None, is_on_stretch: false, proof: &[] };
+        let header = Header { format: Format::Two, basis: Basis::default(), proof: &[] };
         let (from, to) = (Epoch(self.known), Epoch(self.schedule.first));
         let update = Update { id: 0, method: Method::Trees, from, to, proof: &[] };
         let answers = self.check_and_commit(header, &update, serial, |slide| {
@@ -217,7 +216,7 @@ impl Subscription {
         }
         self.check_place(root, update)?;
         let mut reader = Reader::new(update.proof);
-        let by_board = self.board.is_some().then(|| reader.skip(BY_BOARD));
+        let basis @ Basis { by_board, stretch } = Basis::read(self.board.is_some(), &mut reader)?;
         let unheld = Rejection::OutOfPlace { expected: update.from, got: update.from };
         // A relay may have expected an update of its own to bring the subscriber here, where another's did.
         if update.method == Method::Held && !self.holdings().held && format == Format::Two
@@ -230,23 +229,18 @@ impl Subscription {
         if root.head().is_some() {
             self.history.check_timeline(root.serial())?;
         }
-        let Some(on_stretch) = reader.rest().strip_prefix(&ON_STRETCH) else {
-            return Ok(Header { format, by_board, is_on_stretch: false, proof: reader.rest() });
-        };
-        let mut reader = Reader::new(on_stretch);
-        let stretch = Stretch::decode(&mut reader)?;
-        if self.logs.as_ref().is_none_or(|logs| logs.stretch != stretch) {
+        if stretch.is_some() && stretch != self.logs.as_ref().map(|logs| logs.stretch) {
             return Err(unheld);
-        } else if !update.is_piece() && update.to.0 > stretch.until {
+        } else if stretch.is_some_and(|stretch| !update.is_piece() && update.to.0 > stretch.until) {
             return Err(Rejection::Shape("it ends after the amendments that are held"));
         }
-        Ok(Header { format, by_board, is_on_stretch: true, proof: reader.rest() })
+        Ok(Header { format, basis, proof: reader.rest() })
     }
 
     /// Moves the cursor past an update that key `serial` has signed, and makes its results, if `check` passes it.
     fn check_and_commit(
         &mut self,
-        Header { format, by_board, is_on_stretch, proof }: Header<'_>,
+        Header { format, basis: Basis { by_board, stretch }, proof }: Header<'_>,
         &Update { from: Epoch(from), to: Epoch(to), .. }: &Update<'_>,
         serial: u32,
         check: impl FnOnce(&mut Slide<'_>) -> Result<Checked, Rejection>,
@@ -262,7 +256,7 @@ impl Subscription {
             from,
             to,
             proof,
-            held_logs: self.logs.as_deref().filter(|_| is_on_stretch),
+            held_logs: self.logs.as_deref().filter(|_| stretch.is_some()),
             form: Form::default(),
             naming: Default::default(),
         };

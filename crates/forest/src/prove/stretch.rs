@@ -2,9 +2,8 @@
 
 use tickproof_core::codec::Encoded;
 use tickproof_core::evidence::Method;
-use tickproof_core::proof::lane::BY_BOARD;
 use tickproof_core::proof::pass::Pass;
-use tickproof_core::proof::stretch::{MAX_SERVED_EPOCHS, ON_STRETCH, Stretch};
+use tickproof_core::proof::stretch::{Basis, MAX_SERVED_EPOCHS, Stretch};
 
 use super::amendments::open_with_paths;
 use super::tree::Walk;
@@ -34,11 +33,7 @@ impl Stream {
     /// Writes what an update starts with: its route, and any stretch that it builds on.
     #[inline]
     pub(super) fn put_basis(&self, stretch: Option<Stretch>, out: &mut Vec<u8>) {
-        out.extend((self.route.by_board() == Some(true)).then_some(BY_BOARD));
-        if let Some(stretch) = stretch {
-            out.extend(ON_STRETCH);
-            stretch.encode(out);
-        }
+        Basis { by_board: self.route.by_board(), stretch }.put(out);
     }
 }
 
