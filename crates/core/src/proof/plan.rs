@@ -95,17 +95,6 @@ impl<'a> Scope<'a> {
     }
 }
 
-/// The first and the last edge of a fixed interval, if a query has one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Interval(pub Option<[u64; 2]>);
-
-/// No interval adds nothing, since the simulator's liars choose their lies by the hashes of live plans.
-impl std::hash::Hash for Interval {
-    fn hash<H: std::hash::Hasher>(&self, state: &mut H) {
-        self.0.iter().for_each(|edges| edges.hash(state));
-    }
-}
-
 /// A flag that adds nothing to a plan's hash, for the same reason.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct Unhashed(bool);
@@ -134,7 +123,7 @@ pub struct Plan {
     /// The edge of `AS OF`, or 0 without that. No earlier signature proves a result.
     pub as_of: u64,
     /// The edges of `DURING`.
-    pub interval: Interval,
+    pub interval: Option<[u64; 2]>,
     /// The conditions other than the symbol and the kind.
     pub filter: Filter,
     /// Whether results list trades.
@@ -244,9 +233,7 @@ impl Plan {
             on_change: query.on_change,
             nets: query.is_amended,
             as_of: query.as_of.map_or(0, edge),
-            interval: Interval(
-                query.interval.as_ref().map(|interval| [interval.start, interval.end].map(edge)),
-            ),
+            interval: query.interval.as_ref().map(|interval| [interval.start, interval.end].map(edge)),
             filter: query.filter,
             lists_trades,
             grouped: query.grouped,
@@ -279,7 +266,7 @@ impl Plan {
     /// The start and the end of the window that ends at `end`, each only if it is an edge of the query's interval and some
     /// epoch ends there. The result tells the sources' lag at those.
     pub fn lag_edges(&self, end: u64) -> [Option<u64>; 2] {
-        let [first, last] = self.interval.0.unwrap_or_default();
+        let [first, last] = self.interval.unwrap_or_default();
         [(first > 0 && end == first + self.window).then_some(first), (end == last).then_some(last)]
     }
 

@@ -175,7 +175,7 @@ impl Plan {
     #[inline]
     pub fn takes_quotes(&self) -> bool {
         let is_list = self.symbols.as_ref().is_some_and(|names| !names.is_empty()) && !self.is_prefix;
-        is_list && self.as_of == 0 && self.interval.0.is_none()
+        is_list && self.as_of == 0 && self.interval.is_none()
     }
 }
 

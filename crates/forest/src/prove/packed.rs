@@ -17,7 +17,7 @@ impl Stream {
     /// Whether it is sent the forms that only this release reads. A receipt is not, so that 0.5.0 can verify it.
     #[inline]
     pub(super) fn packs(&self) -> bool {
-        self.reads_quotes && self.plan.as_of == 0 && self.plan.interval.0.is_none()
+        self.reads_quotes && self.plan.as_of == 0 && self.plan.interval.is_none()
     }
 }
 

@@ -15,7 +15,7 @@ impl Stream {
     #[inline]
     pub(super) fn may_need_words(&self, standing: Option<Standing>) -> bool {
         standing.is_some_and(|standing| {
-            self.plan.interval.0.is_some() || self.schedule.next_end(self.known) <= standing.since.0
+            self.plan.interval.is_some() || self.schedule.next_end(self.known) <= standing.since.0
         })
     }
 }
