@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use rand::Rng;
 use tickproof_core::{Nanos, QueryId};
+use tickproof_protocol::Request;
 
 use super::Subscriber;
 use super::search::No;
@@ -60,6 +61,18 @@ impl Subscriber {
         self.contacts[standby].enlist(Role::Candidate, key_serial, now);
         self.contacts[standby].was_standby = true;
         self.try_candidate(standby, now);
+    }
+
+    /// On a stream a ping will do, since it lets TCP find a loss without its timeout.
+    pub(super) fn remind_standby(&mut self, now: Nanos) {
+        self.search.note_reminder();
+        match self.contacts.asked_standby() {
+            Some(standby) if self.contacts[standby].link.has_stream() => {
+                self.tell(standby, Transport::Stream, &Request::Ping(0))
+            }
+            Some(standby) => self.ask(standby, now),
+            None => {}
+        }
     }
 
     fn ask_in_turn(&mut self, relay: Arc<str>, transport: Transport, survey: &Survey, now: Nanos) {

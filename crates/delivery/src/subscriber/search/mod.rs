@@ -53,6 +53,8 @@ pub struct Search {
     /// Until when late updates are dropped, so that the cursor stays where a better relay was asked to start.
     pins_until: Nanos,
 
+    /// When a home last said that its feed is late.
+    late_feed_at: Option<Nanos>,
     standby: Stage,
     is_hedged: bool,
     /// Since when home has sent some results on time, while others are late.
@@ -118,6 +120,11 @@ impl Search {
         if self.queued_until.is_none() {
             self.allow_for_queue(scene);
         }
+    }
+
+    /// Call when home says that its feed is late.
+    pub fn note_late_feed(&mut self, now: Nanos) {
+        self.late_feed_at = Some(now);
     }
 
     /// Call when a relay is made home because there is none. Its first result is awaited like one that is overdue.

@@ -32,7 +32,8 @@ impl Search {
         // A slow home keeps the results fresh, so there is no hurry to find a better one.
         let better_at = deadline.slow_since.map_or(NEVER, |since| {
             let longest = PATIENT.longest / if self.awaited.is_some() { 1 } else { 3 };
-            survey.cap_at.max(self.rested_at(self.tried_at.max(Some(since)), longest))
+            let rested_at = self.rested_at(self.tried_at.max(Some(since)), longest);
+            if self.blames_feed(scene) { survey.cap_at } else { survey.cap_at.max(rested_at) }
         });
         // A datagram that only draws a cookie need not wait for a catch-up that is under way.
         let is_cheap = self.spare_standby(scene.contacts).is_none()
@@ -71,7 +72,7 @@ impl Search {
         };
         let answer_time = match (scene.was_served(), self.steps) {
             (true, steps) if steps > 1 && (self.is_halted(scene) || scene.home.deadline.lags()) => {
-                STEP * 5 / 2
+                STEP * if transport == Transport::Stream { 4 } else { 3 }
             }
             (true, steps @ ..QUICK_STEPS) if steps == 1 || transport == Transport::Datagrams => {
                 (takes + MARGIN).max(ANSWER_TIME)
@@ -219,7 +220,18 @@ impl Search {
 
     /// Until when the last request's answer may stand in the queue that makes home's updates late, while those go on.
     pub(super) fn queued_until(&self, scene: &Scene<'_>) -> Nanos {
-        scene.home.updated_at.map(|at| at + 2 * LONGEST_WAIT).min(self.queued_until).unwrap_or(-NEVER)
+        let until = scene.home.updated_at.map(|at| at + 2 * LONGEST_WAIT).min(self.queued_until);
+        until.filter(|_| !self.blames_feed(scene)).unwrap_or(-NEVER)
+    }
+
+    /// Whether home's own word explains why results turn stale. A slow answer from another relay is then more likely a lost
+    /// packet than a queue, so the quick steps are taken all the same.
+    fn blames_feed(&self, scene: &Scene<'_>) -> bool {
+        let deadline = &scene.home.deadline;
+        self.steps < QUICK_STEPS
+            && self.late_feed_at.is_some_and(|at| scene.now - at < PEAK_MEMORY)
+            && (deadline.is_past_limit(scene.verifier.clock(), scene.now)
+                || (deadline.lacks_epoch && self.steps == 0))
     }
 
     /// The end of an unhurried pause that begins `at` some time. It is as long as the search has lasted, within bounds.

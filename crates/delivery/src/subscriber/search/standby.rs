@@ -51,10 +51,16 @@ impl Search {
             (Stage::Asked, standby.link.has_cookie(), Some(scene.now));
     }
 
-    /// When to ping a standby that has not answered, which lets TCP find a loss without its timeout.
+    /// When to remind a standby that has not answered. By datagram that waits until another relay has shown that the path
+    /// is not cut.
     pub fn remind_at(&self, scene: &Scene<'_>) -> Nanos {
-        let silent = scene.contacts.asked_standby().filter(|_| self.standby == Stage::Asked);
-        let at = silent.map_or(NEVER, |it| scene.contacts[it].active_at + scene.contacts[it].link.timeout());
+        let silent = scene
+            .contacts
+            .asked_standby()
+            .filter(|_| self.standby == Stage::Asked)
+            .map(|it| &scene.contacts[it]);
+        let may_hear = |it: &&Contact| it.link.has_stream() || scene.transports.heard_at() > it.active_at;
+        let at = silent.filter(may_hear).map_or(NEVER, |it| it.active_at + it.link.timeout());
         at.max(self.queued_until(scene))
     }
 

@@ -12,6 +12,8 @@ pub struct Deadline {
     peak: Option<(Nanos, Nanos)>,
     /// The lateness of the last result.
     last: Option<Nanos>,
+    /// That of the newest epoch in the last update, at whichever try.
+    newest: Option<Nanos>,
     /// The least recent lateness, which rises by a quarter of the way to each later result's.
     pub least: Option<Nanos>,
     /// Whether home says that it is full, or that it lacks an epoch, and so is late without having lost anything.
@@ -159,7 +161,7 @@ impl Deadline {
 
     /// Takes in that an update of home's has reached `to`, at whichever try.
     pub fn note_reach(&mut self, clock: &Clock, to: Epoch, now: Nanos) {
-        let lateness = now - clock.span(to.0) + clock.span(1);
+        let lateness = *self.newest.insert(now - clock.span(to.0) + clock.span(1));
         self.least = Some(self.least.map_or(lateness, |least| lateness.min(least + (lateness - least) / 4)));
     }
 
@@ -171,6 +173,13 @@ impl Deadline {
     /// How much later than the quickest head home's updates come, at their best.
     pub fn lateness(&self, clock: &Clock) -> Nanos {
         self.least.zip(clock.latest_end(Epoch(0))).map_or(0, |(least, soonest)| least - soonest)
+    }
+
+    /// Whether the last update was so late that results turn stale.
+    pub fn is_past_limit(&self, clock: &Clock, now: Nanos) -> bool {
+        self.newest
+            .zip(clock.earliest_end(Epoch(0), now))
+            .is_some_and(|(newest, end)| newest > end + LONGEST_WAIT)
     }
 
     pub fn lags(&self) -> bool {
