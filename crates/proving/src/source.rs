@@ -195,7 +195,8 @@ impl Source for Proving {
             Stream::new(plan.map_err(Declined::invalid)?, entry.cursor).map_err(Declined::invalid)?;
         let edge =
             |time_ns: u64| time_ns.saturating_sub(self.config.feed.genesis_ns) / self.config.feed.epoch_ns;
-        let stream = stream.reading_quotes(revision >= Revision::QUOTES);
+        let withholds_quotes = self.tamper.as_ref().is_some_and(|tamper| tamper.withholds_quotes());
+        let stream = stream.reading_quotes(revision >= Revision::QUOTES && !withholds_quotes);
         let mut stream = stream.until(query.interval.as_ref().map_or(Epoch::MAX, |it| Epoch(edge(it.end))));
         self.newest.iter().for_each(|(view, _)| stream.look_up_prefix(view));
         let declined = self.tamper.as_mut().and_then(|tamper| tamper.declines(stream.plan()));

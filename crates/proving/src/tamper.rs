@@ -29,6 +29,11 @@ pub trait Tamper: Send {
     /// Sees a stream that the honest prover has moved on.
     fn note(&mut self, id: u32, stream: &Stream, opened: Epoch);
 
+    /// Whether a query that is opened gets no quotes, as from a relay of release 0.5.0.
+    fn withholds_quotes(&self) -> bool {
+        false
+    }
+
     /// Whether a nonce is dropped.
     fn drops_nonce(&mut self) -> bool;
 

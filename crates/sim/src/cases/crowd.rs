@@ -65,6 +65,7 @@ impl Crowd {
         world.options.choice = Choice::Spread;
         world.set_transport(setup.transport);
         (setup.prepare)(&mut world);
+        (0..setup.relays).for_each(|relay| world.conduct(relay).withholds_quotes = !setup.has_quotes);
         // Like a relay's own, the demand is what the crowd takes while no result is merged or lingers. That of an
         // audience is what it really takes.
         (0..setup.relays).for_each(|relay| world.conduct(relay).has_slow_clock = !setup.is_audience);

@@ -49,6 +49,8 @@ pub struct Setup {
     pub subscribers: usize,
     /// The share of the bottleneck that they take.
     pub load: f64,
+    /// Whether they are sent quotes, which about halve their bytes.
+    pub has_quotes: bool,
     /// How many symbols trade.
     pub symbols: u32,
     /// The trades a second of the average symbol.
@@ -92,6 +94,7 @@ impl Setup {
         relays: 60,
         subscribers: 1800,
         load: 0.5,
+        has_quotes: true,
         symbols: 200,
         trades_per_symbol: 20,
         has_burst: false,

@@ -53,6 +53,8 @@ pub struct Conduct {
     pub starts_after: u64,
     /// Its clock is too slow to tell an epoch's age, so no result lingers.
     pub has_slow_clock: bool,
+    /// It proves everything by the directory, as for a subscriber of release 0.5.0.
+    pub withholds_quotes: bool,
     /// The lie that it tells.
     pub lie: Option<Mode>,
 }
@@ -125,6 +127,10 @@ impl Tamper for Misconduct {
 
     fn note(&mut self, id: u32, stream: &Stream, opened: Epoch) {
         self.liar.note(id, stream, opened);
+    }
+
+    fn withholds_quotes(&self) -> bool {
+        self.conduct().withholds_quotes
     }
 
     fn drops_nonce(&mut self) -> bool {

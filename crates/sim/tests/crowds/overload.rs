@@ -10,7 +10,7 @@ use tickproof_sim::judge::{Score, busiest_second, quantile};
 use tickproof_sim::net::Paths::{Far, Near};
 use tickproof_sim::{Activity, World, ms};
 
-use crate::runs::{PACKETS, each, judge, on};
+use crate::runs::{PACKETS, each, judge, on, on_links_for_the_directory};
 
 const USUAL: Setup = Setup::USUAL;
 const FOUR_RELAYS: Setup = Setup { subscribers: 1000, relays: 4, ..USUAL };
@@ -60,7 +60,10 @@ fn twice_a_links_capacity_comes_within_two_seconds() {
 #[ignore = "sweep"]
 fn a_crowd_rushes_relays_that_share_a_link_and_those_who_get_in_are_on_time() {
     judge(
-        &each(Setup { subscribers: 200, relays: 8, load: 0.1, ..USUAL }, [SharedBytes; 4]),
+        &on_links_for_the_directory(&each(
+            Setup { subscribers: 200, relays: 8, load: 0.1, ..USUAL },
+            [SharedBytes; 4],
+        )),
         |crowd, score| {
             let overload = overload::rush(crowd);
             score.at_most("share late", overload.late, if crowd.setup.paths == Far { 0.01 } else { 0.03 });
@@ -136,7 +139,10 @@ fn readers_stop_huge_queries_come_and_connections_say_nothing() {
     let prepare =
         |world: &mut World| set_limits(world, Limits { buffered_bytes: 1 << 20, ..Limits::default() });
     judge(
-        &each(Setup { subscribers: 600, relays: 2, prepare, ..USUAL }, [Bytes, Processor, Bytes, Processor]),
+        &on_links_for_the_directory(&each(
+            Setup { subscribers: 600, relays: 2, prepare, ..USUAL },
+            [Bytes, Processor, Bytes, Processor],
+        )),
         |crowd, score| {
             let world = &mut crowd.world;
             let readers: Vec<_> =

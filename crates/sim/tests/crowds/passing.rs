@@ -9,7 +9,7 @@ use tickproof_sim::net::Paths::{Far, Mixed};
 use tickproof_sim::net::{End, Overheard};
 use tickproof_sim::{Activity, World, ms};
 
-use crate::runs::{each, judge, judge_with, on};
+use crate::runs::{each, judge, judge_with, on, on_links_for_the_directory};
 
 const USUAL: Setup = Setup::USUAL;
 const HALF: Setup = Setup { subscribers: 900, ..USUAL };
@@ -57,10 +57,13 @@ fn everyone_is_cut_off_for_five_seconds() {
 #[test]
 #[ignore = "sweep"]
 fn everyone_is_cut_off_for_half_a_minute() {
-    judge(&each(USUAL, [Packets, ShortQueue, Bytes, Policer]), |crowd, score| {
-        passing::cut(crowd, 30_000, Ways::Both).score(score, 15_000);
-        score.none("refusals at relays", crowd.refusals());
-    });
+    judge(
+        &on_links_for_the_directory(&each(USUAL, [Packets, ShortQueue, Bytes, Policer])),
+        |crowd, score| {
+            passing::cut(crowd, 30_000, Ways::Both).score(score, 15_000);
+            score.none("refusals at relays", crowd.refusals());
+        },
+    );
 }
 
 #[test]
@@ -92,7 +95,7 @@ fn one_way_is_cut_for_a_second() {
 #[test]
 #[ignore = "sweep"]
 fn one_way_is_cut_for_half_a_minute() {
-    judge(&each(HALF, [Packets, ShortQueue, Bytes, Policer]), |crowd, score| {
+    judge(&on_links_for_the_directory(&each(HALF, [Packets, ShortQueue, Bytes, Policer])), |crowd, score| {
         let ways = if is_far_datagram_or_mixed_stream(crowd) { Ways::Up } else { Ways::Down };
         passing::cut(crowd, 30_000, ways).score(score, 15_000);
     });
@@ -112,9 +115,10 @@ fn a_tenth_are_cut_off_or_behind_a_narrow_link_and_the_others_do_not_notice() {
 #[test]
 #[ignore = "sweep"]
 fn the_link_carries_a_third_of_the_demand() {
-    judge(&each(USUAL, [Policer, Packets, ShortQueue, Bytes]), |crowd, score| {
-        passing::narrow(crowd).score(score, 10_000)
-    });
+    judge(
+        &on_links_for_the_directory(&each(USUAL, [Policer, Packets, ShortQueue, Bytes])),
+        |crowd, score| passing::narrow(crowd).score(score, 10_000),
+    );
 }
 
 #[test]
@@ -136,9 +140,10 @@ fn the_exchange_halts_for_three_seconds() {
 #[test]
 #[ignore = "sweep"]
 fn the_exchange_halts_for_twenty_seconds() {
-    judge(&each(USUAL, [Packets, ShortQueue, Bytes, Policer]), |crowd, score| {
-        passing::halt(crowd, 20_000, 0).score(score, 9000)
-    });
+    judge(
+        &on_links_for_the_directory(&each(USUAL, [Packets, ShortQueue, Bytes, Policer])),
+        |crowd, score| passing::halt(crowd, 20_000, 0).score(score, 9000),
+    );
 }
 
 #[test]
@@ -200,11 +205,17 @@ fn a_relay_that_returns_empty_takes_its_share_again() {
 #[test]
 #[ignore = "sweep"]
 fn a_crowd_joins_within_two_seconds() {
-    judge(&each(Setup { load: 0.25, ..HALF }, [Packets, ShortQueue, Bytes, Policer]), |crowd, score| {
-        let everyone = 0..crowd.join(HALF.subscribers, 2000).end;
-        let aftermath = aftermath(crowd, everyone);
-        Aftermath { refused: crowd.refused(crowd.settled()), ..aftermath }.score(score, 3000);
-    });
+    judge(
+        &on_links_for_the_directory(&each(
+            Setup { load: 0.25, ..HALF },
+            [Packets, ShortQueue, Bytes, Policer],
+        )),
+        |crowd, score| {
+            let everyone = 0..crowd.join(HALF.subscribers, 2000).end;
+            let aftermath = aftermath(crowd, everyone);
+            Aftermath { refused: crowd.refused(crowd.settled()), ..aftermath }.score(score, 3000);
+        },
+    );
 }
 
 #[test]
@@ -267,7 +278,7 @@ fn paths_drop_large_packets_in_silence() {
 #[test]
 #[ignore = "sweep"]
 fn downloads_share_the_relays_links() {
-    judge(&each(Setup { relays: 3, ..USUAL }, [Bytes; 4]), |crowd, score| {
+    judge(&on_links_for_the_directory(&each(Setup { relays: 3, ..USUAL }, [Bytes; 4])), |crowd, score| {
         score.within("wait p99", quantile(&passing::downloads(crowd, 4).all, 0.99), 1000);
     });
 }

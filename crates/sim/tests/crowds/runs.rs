@@ -20,6 +20,9 @@ const MOST_PACKETS: f64 = 2.5;
 /// The largest burst of unprompted packets that a subscriber may send on top of 4 a second.
 const MOST_BURST: f64 = 8.0;
 
+/// The share of its bytes that an undisturbed crowd takes with quotes.
+const QUOTED_BYTES: f64 = 0.54;
+
 /// A case whose traffic is not that of the standard mix takes these figures itself, with limits that suit it.
 pub const PACKETS: &str = "packets each in the busiest second";
 pub const BURST: &str = "burst of packets";
@@ -35,6 +38,21 @@ pub fn each(base: Setup, [first, second, third, fourth]: [Bottleneck; 4]) -> [Se
         base,
         [(Far, Datagram, first), (Far, Stream, second), (Mixed, Datagram, third), (Mixed, Stream, fourth)],
     )
+}
+
+/// These runs, with each on a link of bytes played twice on the link that the crowd would need without quotes: with them
+/// and without.
+///
+/// It is for cases that send catch-ups, first windows or downloads, which quotes do not shrink. On a link that is sized for
+/// the quotes alone, those miss their limits: see `known_issues.rs`.
+pub fn on_links_for_the_directory(setups: &[Setup]) -> Vec<Setup> {
+    let twice = |setup: &Setup| match setup.bottleneck {
+        Bottleneck::Bytes | Bottleneck::SharedBytes | Bottleneck::Policer => {
+            vec![Setup { load: setup.load * QUOTED_BYTES, ..*setup }, Setup { has_quotes: false, ..*setup }]
+        }
+        _ => vec![*setup],
+    };
+    setups.iter().flat_map(twice).collect()
 }
 
 /// Fails if `case` misses a limit more often or by more than `known-misses.txt` and luck explain.
@@ -92,9 +110,10 @@ pub fn judge_with<V: Copy + Debug + Sync>(
 }
 
 fn name(setup: &Setup, variant: &impl Debug) -> String {
-    let Setup { paths, transport, bottleneck, relays, seed, .. } = setup;
+    let Setup { paths, transport, bottleneck, relays, seed, has_quotes, .. } = setup;
+    let quotes = if *has_quotes { "" } else { " without quotes" };
     let seeds = if *seed > 0 { format!(" from seed {seed}") } else { String::new() };
-    format!("{paths:?} {transport:?} {bottleneck:?} x{relays}{seeds} {variant:?}").replace(" ()", "")
+    format!("{paths:?} {transport:?} {bottleneck:?} x{relays}{quotes}{seeds} {variant:?}").replace(" ()", "")
 }
 
 fn bound_packets(crowd: &Crowd, score: &mut Score) {
