@@ -40,9 +40,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     }
     // Extensions that are skipped are not written again.
     if let Some(reply) = Reply::decode(bytes).ok().filter(|reply| !matches!(reply, Reply::Extensions(_))) {
-        // One bit of a relay's unproven advice has no meaning, and is ignored.
-        let ignored = if matches!(reply, Reply::Evidence(..)) { 8 } else { 0 };
-        assert_canonical(&[&[bytes[0] & !ignored], &bytes[1..]].concat(), |out| reply.encode(out));
+        assert_canonical(bytes, |out| reply.encode(out));
     }
     if let Ok(evidence) = Evidence::decode(bytes) {
         assert_canonical(bytes, |out| evidence.encode(out));
