@@ -136,13 +136,18 @@ pub trait Coder {
 
     /// The largest tick of some `prices`, or 1 if all ticks divide them, as they do zero.
     #[inline(always)]
-    fn tick(&mut self, model: &mut Model, prices: impl Iterator<Item = i64> + Clone) -> Tick {
+    fn tick(&mut self, model: &mut Model, prices: impl Iterator<Item = i64>) -> Tick {
+        const LARGEST: usize = Tick::ALL.len() - 1;
         // Where a tick does not divide a price, their count is so large that the product overflows.
-        let divides = |tick: &&Tick| {
-            prices.clone().fold(true, |all, price| all & tick.count(price).checked_mul(tick.size).is_some())
+        let divides = |tick: Tick, price| tick.count(price).checked_mul(tick.size).is_some();
+        let fives = |mut fives: usize, price| {
+            while !divides(Tick::ALL[fives], price) {
+                fives -= 1;
+            }
+            fives
         };
-        let fives = || Tick::ALL[1..].iter().take_while(divides).count() % (Tick::ALL.len() - 1);
-        Tick::ALL[self.number(model, || fives() as u64) as usize % Tick::ALL.len()]
+        let fives = self.number(model, || (prices.fold(LARGEST, fives) % LARGEST) as u64);
+        Tick::ALL[fives as usize % Tick::ALL.len()]
     }
 }
 

@@ -176,7 +176,7 @@ impl Spans {
         &mut self,
         coder: &mut impl Coder,
         (scale, base): (u8, i64),
-        prices: impl Iterator<Item = i64> + Clone,
+        prices: impl Iterator<Item = i64>,
     ) -> (u8, i64, Tick) {
         if coder.flag(|| scale != self.scale) {
             self.scale = coder.bits(8, || scale.into()) as u8;
