@@ -1,5 +1,7 @@
 # What leaves a window that began before its subscriber joined
 
+Subscribers that read quotes now get these proofs [packed](packed-numbers.md), which supersedes the sizes here.
+
 **Problem.** Such a window is held as a few closed spans, which are opened as its start moves through them. One symbol's VWAP update
 averaged 788 B that way, but reached 2,255 B against a limit of 1,200. In the standard mix most windows are of this kind, and an update
 over 1,400 B needed a second packet.

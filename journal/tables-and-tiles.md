@@ -1,5 +1,7 @@
 # A row for every symbol
 
+Subscribers that read quotes now get these proofs [packed](packed-numbers.md), which supersedes the sizes here.
+
 **Problem.** One table held every symbol's sums. A board with `close` could not use it, and opened every lane: 2.4 MB a refresh for 4,000 symbols. High and low cannot be subtracted, so
 every symbol's OHLC took 1 MB. And each epoch hashed a row for every symbol ever listed.
 
