@@ -95,14 +95,6 @@ impl<'a> Scope<'a> {
     }
 }
 
-/// A flag that adds nothing to a plan's hash, for the same reason.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-struct Unhashed(bool);
-
-impl std::hash::Hash for Unhashed {
-    fn hash<H: std::hash::Hasher>(&self, _: &mut H) {}
-}
-
 /// A query on one feed's grid of epochs.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Plan {
@@ -145,9 +137,9 @@ pub struct Plan {
     /// Whether it selects `turnover` or `vwap`.
     pub reads_turnover: bool,
     /// Whether it selects either of those, `count` or `volume`.
-    reads_sums: Unhashed,
+    reads_sums: bool,
     /// Whether it selects `close`.
-    reads_close: Unhashed,
+    reads_close: bool,
     /// The lanes of the symbols and kinds allowed, sorted. `None` allows every symbol. Conditions that contradict each
     /// other allow none.
     pub symbols: Option<Arc<[Symbol]>>,
@@ -244,8 +236,8 @@ impl Plan {
             looks_back,
             reads_prev_close: selects(&[Column::PrevClose]),
             reads_turnover: selects(&[Column::Turnover, Column::Vwap]),
-            reads_sums: Unhashed(selects(&[Column::Count, Column::Volume, Column::Turnover, Column::Vwap])),
-            reads_close: Unhashed(selects(&[Column::Close])),
+            reads_sums: selects(&[Column::Count, Column::Volume, Column::Turnover, Column::Vwap]),
+            reads_close: selects(&[Column::Close]),
             symbols: if query.filter.sides == [false; 3] || query.kinds.is_empty() {
                 Some(Arc::default())
             } else {
@@ -402,14 +394,14 @@ impl Plan {
     /// unproven, so they cannot be replayed for a sliding `prev_close`.
     pub fn takes_prices_only(&self) -> bool {
         // Without tiles, only a count tells whether a symbol has traded in the window.
-        let needs_count = !self.reads_range && (!self.looks_back || self.reads_close.0);
-        !(self.reads_sums.0 || needs_count || self.nets) && (self.grows || !self.reads_prev_close)
+        let needs_count = !self.reads_range && (!self.looks_back || self.reads_close);
+        !(self.reads_sums || needs_count || self.nets) && (self.grows || !self.reads_prev_close)
     }
 
     /// Whether a lane's newest trade is all that matters to it, so that its leaving edges may be [pruned](super::pass::PRUNED).
     #[inline]
     pub fn reads_only_newest(&self) -> bool {
-        self.uses_totals() && !(self.reads_sums.0 || self.reads_prev_close || self.nets)
+        self.uses_totals() && !(self.reads_sums || self.reads_prev_close || self.nets)
     }
 
     /// The last end of a window before the subscriber must have one proven from nothing, if that is ever so.
