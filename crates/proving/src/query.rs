@@ -86,10 +86,8 @@ impl OpenQuery {
     /// Whether it has `ON CHANGE` and nothing to send. It is then due again with the next view.
     #[inline]
     pub(crate) fn stays_quiet(&mut self, view: &View) -> bool {
-        let (plan, Cursor { first, known, .. }) = (self.stream.plan(), self.stream.cursor());
-        let is_quiet = plan.stride > plan.step
-            && plan.proof_due(&plan.schedule(first), known.0) >= view.end()
-            && self.quiet.1.holds(view, &mut self.stream);
+        let Plan { step, stride, .. } = *self.stream.plan();
+        let is_quiet = stride > step && self.quiet.1.holds(view, &mut self.stream);
         if is_quiet {
             self.quiet.0 = view.end();
         }
@@ -99,7 +97,7 @@ impl OpenQuery {
     /// If it is owed a proof of every epoch, whether its due results all equal its last.
     #[inline]
     pub(crate) fn is_unchanged(&mut self, view: &View) -> Option<bool> {
-        (self.stream.plan().stride == 1).then(|| self.quiet.1.holds(view, &mut self.stream))
+        (self.stream.plan().stride == 1).then(|| self.quiet.1.is_unchanged(view, &mut self.stream))
     }
 
     /// Notes that it has moved on from `before` in a bundle of `bytes`, of which it may have caused any part.

@@ -14,7 +14,9 @@ use crate::world::World;
 fn serve(world: &World, query: &str, first: u64) -> Vec<(Answer, u64)> {
     let feed = *world.views[0].feed();
     let mut subscription = Subscription::new(&feed, &query.parse().unwrap(), Epoch(first)).unwrap();
-    let mut stream = Stream::new(subscription.plan().clone(), subscription.cursor()).unwrap();
+    let mut stream = Stream::new(subscription.plan().clone(), subscription.cursor())
+        .unwrap()
+        .reading_quotes(first % 2 == 1);
     let (mut keyring, mut quiet, mut results) = (Keyring::new(feed, 0), Quiet::default(), Vec::new());
     for view in &world.views {
         if stream.due() >= view.end() || quiet.holds(view, &mut stream) {

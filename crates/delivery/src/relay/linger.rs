@@ -80,9 +80,8 @@ impl<S: Source> Relay<S> {
         let was_told = lingering.epoch.take().map(Epoch::next) == Some(end) && self.frames.is_empty();
         lingering.is_waiting = false;
         let mut owed = queries.iter_mut().filter(|query| query.due < end).peekable();
-        if owed.peek().is_none() || lease.revision < Revision::SOURCES {
-            return false;
-        }
+        let may_linger = owed.peek().is_some() && lease.revision >= Revision::SOURCES;
+        let Some(spare) = self.ages.spare.filter(|_| may_linger) else { return false };
         for query in owed {
             let is_unchanged = self.source.is_unchanged(&mut query.stream).filter(|_| query.job.is_none());
             if is_unchanged == Some(false) {
@@ -96,7 +95,6 @@ impl<S: Source> Relay<S> {
         if !(was_told || (end.0 + lease.birth) % 2 == 1) || now < lingering.not_before {
             return false;
         }
-        let Some(spare) = self.ages.spare else { return false };
         let Some(round_trip) = marks.baseline else {
             due.wants_mark |= marks.is_due(1, 0, now);
             return false;

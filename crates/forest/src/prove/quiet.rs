@@ -28,8 +28,13 @@ pub struct Quiet {
 }
 
 impl Quiet {
-    /// Whether the stream's due results all equal its last. The stream may only move on.
+    /// Whether the stream's due results all equal its last, and their proof is not due yet. The stream may only move on.
     pub fn holds(&mut self, view: &View, stream: &mut Stream) -> bool {
+        stream.plan.proof_due(&stream.schedule, stream.known) >= view.end() && self.is_unchanged(view, stream)
+    }
+
+    /// The same, whenever their proof is due.
+    pub fn is_unchanged(&mut self, view: &View, stream: &mut Stream) -> bool {
         let (schedule, end) = (stream.schedule, view.state.end);
         let (Some(from), Some(to)) = (schedule.last_end(stream.known), schedule.last_end(end)) else {
             return false;
@@ -46,7 +51,10 @@ impl Quiet {
             return false;
         }
         let search = Search { view, stream, filter: &stream.plan.filter };
-        if search.lanes().count() > MAX_LANES || (from..to).any(|epoch| search.recent(epoch) != Some(false)) {
+        let may_enter = || (from..to).any(|epoch| search.recent(epoch) != Some(false));
+        if search.lanes().count() > MAX_LANES
+            || !(from == stream.known && stream.is_clear_to(view, to)) && may_enter()
+        {
             return false;
         }
         if schedule.grows {

@@ -43,7 +43,7 @@ const MAX_BYTES: usize = 192 << 20;
 
 /// The quotes and movers of one edge, which this node has derived and the exchange has signed.
 pub struct Quotes {
-    sheet: Arc<Sheet>,
+    pub(crate) sheet: Arc<Sheet>,
     tree: SaltedTree,
     stint: Stint,
     /// By [`attestation::KINDS`].
@@ -88,8 +88,8 @@ impl Quotes {
 
     /// Passes `each` the nodes of the paths to some `slots` in pre-order. Those must rise, and there must be one.
     #[inline]
-    pub fn walk(&self, slots: &[u32], each: &mut impl FnMut(Step<'_>)) {
-        self.tree.walk(slots, each);
+    pub fn walk(&self, slots: &[u32], mut each: impl FnMut(Step<'_>)) {
+        self.tree.walk(slots, &mut each);
     }
 
     /// Fetches the lowest siblings above a slot.

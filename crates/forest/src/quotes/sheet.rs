@@ -65,7 +65,7 @@ impl Row {
     const IDLE: Self = Self { totals: At::IDLE, bars: At::IDLE, next: 0 };
 }
 
-pub(super) struct Sheet {
+pub(crate) struct Sheet {
     pub edge: u64,
     pub names: Arc<Names>,
     pub logs: Logs,
@@ -85,13 +85,50 @@ impl Sheet {
 
     #[inline]
     pub fn quote(&self, lane: u32) -> Option<Quote<'_>> {
-        let row = &self.rows[self.slot(lane)? as usize];
-        let bars = row
-            .bars
-            .among(&self.changes)
-            .map_or(NO_BARS, |(changes, at)| &changes.bars[at + 1..][..changes.bars[at].into()]);
-        let totals = self.totals(row).unwrap_or_else(|| totals_in(&self.idle, lane));
-        Some(self.quote_of(lane, row, totals, bars))
+        let row = self.row(lane)?;
+        Some(self.quote_of(lane, row, self.totals_of(lane, row), self.bars(row)))
+    }
+
+    /// A lane's totals in an `earlier` sheet, and its totals and bars in this one, unless more of its quote has changed.
+    #[inline]
+    pub fn change_since<'a>(&'a self, earlier: &'a Self, lane: u32) -> Option<([&'a Totals; 2], &'a [u8])> {
+        let (old, row) = (earlier.row(lane)?, self.row(lane)?);
+        let is_alike = old.next == row.next
+            && earlier.names.has_kinds == self.names.has_kinds
+            && self.logs.after(earlier.edge, lane).is_none();
+        is_alike.then(|| ([earlier.totals_of(lane, old), self.totals_of(lane, row)], self.bars(row)))
+    }
+
+    /// Fetches where a lane's numbers lie.
+    #[inline]
+    pub fn fetch_row(&self, lane: u32) {
+        self.row(lane).inspect(|row| fetch(*row));
+    }
+
+    /// After that, fetches its totals, and its bars if they are wanted.
+    #[inline]
+    pub fn fetch_numbers(&self, lane: u32, with_bars: bool) {
+        if let Some(row) = self.row(lane) {
+            self.totals(row).inspect(|totals| fetch(*totals));
+            let bars = row.bars.among(&self.changes).filter(|_| with_bars);
+            bars.inspect(|(changes, at)| fetch(&changes.bars[*at]));
+        }
+    }
+
+    #[inline]
+    fn row(&self, lane: u32) -> Option<&Row> {
+        self.rows.get(self.places.of(lane) as usize)
+    }
+
+    #[inline]
+    fn bars(&self, row: &Row) -> &[u8] {
+        let bars = row.bars.among(&self.changes);
+        bars.map_or(NO_BARS, |(changes, at)| &changes.bars[at + 1..][..changes.bars[at].into()])
+    }
+
+    #[inline]
+    fn totals_of(&self, lane: u32, row: &Row) -> &Totals {
+        self.totals(row).unwrap_or_else(|| totals_in(&self.idle, lane))
     }
 
     /// Those of a row that is not idle.

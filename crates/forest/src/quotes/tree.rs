@@ -3,7 +3,9 @@
 //! Interest in a lane falls about as one over its place, so each octave of slots is as likely to be asked for as the next.
 //! The octaves hang from a balanced tree, and each is a plain tree itself.
 
-use tickproof_core::proof::quote::{ROOT_ADDRESS, Salt, Short};
+use std::ops::Range;
+
+use tickproof_core::proof::quote::{ADDRESSES, ROOT_ADDRESS, Salt, Short};
 use tickproof_core::{Digest, Tag};
 
 use crate::fetch::fetch;
@@ -82,8 +84,8 @@ impl SaltedTree {
         before: usize,
         each: &mut impl FnMut(Step<'_>),
     ) {
-        if end - start == 1 {
-            return each(Step::Leaf(before));
+        if let [slot] = *slots {
+            return self.walk_to(slot, start..end, before, each);
         }
         let middle = split(start, end);
         let (lefts, rights) = slots.split_at(slots.partition_point(|slot| *slot < middle));
@@ -97,6 +99,25 @@ impl SaltedTree {
             [] => each(Step::Sibling(right)),
             _ => self.walk_under(middle, end, rights, before + lefts.len(), each),
         }
+    }
+
+    /// The same for one slot, on whose own path most nodes lie.
+    #[inline]
+    fn walk_to(&self, slot: u32, mut under: Range<u32>, before: usize, each: &mut impl FnMut(Step<'_>)) {
+        let (mut rights, mut count) = ([&self.root; ADDRESSES.ilog2() as usize], 0);
+        while under.len() > 1 {
+            let middle = split(under.start, under.end);
+            let [left, right] = &self.pairs[middle as usize - 1];
+            each(Step::Fork(slot < middle, slot >= middle));
+            if slot < middle {
+                (rights[count], count, under.end) = (right, count + 1, middle);
+            } else {
+                each(Step::Sibling(left));
+                under.start = middle;
+            }
+        }
+        each(Step::Leaf(before));
+        rights[..count].iter().rev().for_each(|right| each(Step::Sibling(right)));
     }
 }
 

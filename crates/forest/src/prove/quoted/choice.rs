@@ -11,7 +11,8 @@ use crate::{PAGE_EPOCHS, Stream, View};
 const QUOTED_BYTES: [u32; 3] = [96, 18, 16];
 /// What an update under a signed node takes without its path, a sibling, and each epoch's link.
 const SIGNED_BYTES: [u32; 3] = [120, 32, 3];
-/// A return to the directory costs about 500 bytes, so it must save so many in each update.
+/// A return to the directory costs about 500 bytes, so it must save so many in each update. Half as many are worth a
+/// signature's check.
 const RETURN_BYTES: u32 = 64;
 
 /// Drops the `updates` of those of a subscriber's `streams` that the directory proves in fewer bytes.
@@ -57,7 +58,7 @@ impl Stream {
         let depth = (at.signed.head.lanes.ilog2() + 1).ilog2() + 1 + (place + 1).ilog2();
         let siblings = depth.saturating_sub(2 * lanes.ilog2());
         let quoted = QUOTED_BYTES[0] / lanes + QUOTED_BYTES[1] + QUOTED_BYTES[2] * siblings;
-        Some(signed + if self.holds { 0 } else { RETURN_BYTES } < quoted)
+        Some(signed + RETURN_BYTES / if self.holds { 2 } else { 1 } < quoted)
     }
 
     /// Whether the whole market has lately had so few trades in a step that most of its siblings in the directory stay as

@@ -12,8 +12,6 @@ use crate::{Stream, View};
 
 /// About what a lane takes with its share of the paths.
 const LANE_BYTES: usize = 80;
-/// Each opened node has two bits.
-const CODES_PER_BYTE: usize = 4;
 
 /// A lane that some query needs.
 #[derive(Clone, Copy)]
@@ -113,23 +111,38 @@ impl Frame {
         }
         codes.clear();
         nodes.clear();
-        let mut opened = 0;
-        let mut put_code = |code: u8| {
-            match codes.last_mut().filter(|_| opened % CODES_PER_BYTE > 0) {
-                Some(last) => *last |= code << (opened % CODES_PER_BYTE * 2),
-                None => codes.push(code),
-            }
-            opened += 1;
-        };
-        quotes.walk(slots, &mut |step| match step {
-            Step::Sibling(digest) => nodes.extend_from_slice(digest),
-            Step::Fork(left, right) => put_code(u8::from(left) | u8::from(right) << 1),
-            Step::Leaf(nth) => {
-                put_code(0);
-                let Wanted { lane, age, number } = wanted[order[nth] as usize & (i32::MAX as usize)];
-                pieces.put(view, quotes, lane, (age > 0).then_some((age, number)), nodes);
-            }
-        });
+        let mut codes = Codes { bytes: codes, word: 0, bits: 0 };
+        quotes.walk(
+            slots,
+            #[inline(always)]
+            |step| match step {
+                Step::Sibling(digest) => nodes.extend_from_slice(digest),
+                Step::Fork(left, right) => codes.put(u64::from(left) | u64::from(right) << 1),
+                Step::Leaf(nth) => {
+                    codes.put(0);
+                    let Wanted { lane, age, number } = wanted[order[nth] as usize & (i32::MAX as usize)];
+                    pieces.put(view, quotes, lane, (age > 0).then_some((age, number)), nodes);
+                }
+            },
+        );
+        codes.bytes.extend_from_slice(&codes.word.to_le_bytes()[..codes.bits.div_ceil(u8::BITS) as usize]);
+    }
+}
+
+/// Two bits for each opened node, of which the newest are yet to be appended.
+struct Codes<'a> {
+    bytes: &'a mut Vec<u8>,
+    word: u64,
+    bits: u32,
+}
+
+impl Codes<'_> {
+    #[inline]
+    fn put(&mut self, code: u64) {
+        (self.word, self.bits) = (self.word | code << self.bits, (self.bits + 2) % u64::BITS);
+        if self.bits == 0 {
+            self.bytes.extend_from_slice(&std::mem::take(&mut self.word).to_le_bytes());
+        }
     }
 }
 

@@ -18,7 +18,7 @@ use super::ahead::MAX_LANES;
 use super::held::Held;
 use super::tree::Walk;
 use super::{Prover, Stream};
-use crate::View;
+use crate::{Quotes, View};
 
 /// More streams than most subscribers have.
 const USUAL_STREAMS: usize = 8;
@@ -32,16 +32,30 @@ pub(super) struct Scratch {
 }
 
 impl Scratch {
-    /// Fetches the pieces of the lanes of some streams that hold quotes, and the foot of their paths.
+    /// For the lanes of some streams that hold quotes, fetches the foot of the path, and the piece or what it is made from.
     #[inline]
     pub fn fetch(&self, view: &View, streams: &[&Stream]) {
         let Some(quotes) = view.quotes(view.end().0) else { return };
-        for stream in streams.iter().filter(|stream| stream.holding == Holding::Totals) {
-            for &(lane, _) in stream.lanes.known().iter().take(MAX_LANES) {
-                self.pieces.fetch(view, quotes, lane, (quotes.edge() - stream.known) as u16);
-                quotes.slot(lane).inspect(|slot| quotes.fetch_path(*slot));
+        let held = streams.iter().filter(|stream| stream.holding == Holding::Totals);
+        let held = held.filter_map(|stream| Some((stream.lanes.known(), view.held_quotes(stream.known)?)));
+        let held = SmallVec::<[_; 8 * USUAL_STREAMS]>::from_iter(held);
+        let each = |visit: &mut dyn FnMut(u32, u16, &Quotes)| {
+            for (lanes, earlier) in &held {
+                let age = (quotes.edge() - earlier.edge()) as u16;
+                lanes.iter().take(MAX_LANES).for_each(|(lane, _)| visit(*lane, age, earlier));
             }
-        }
+        };
+        each(&mut |lane, age, earlier| {
+            self.pieces.fetch(view, quotes, lane, age);
+            quotes.slot(lane).inspect(|slot| quotes.fetch_path(*slot));
+            [quotes, earlier].iter().for_each(|quotes| quotes.sheet.fetch_row(lane));
+        });
+        each(&mut |lane, age, earlier| {
+            if !self.pieces.has(view, quotes, lane, age) {
+                quotes.sheet.fetch_numbers(lane, true);
+                earlier.sheet.fetch_numbers(lane, false);
+            }
+        });
     }
 }
 

@@ -1,7 +1,7 @@
 //! Each lane's bytes in a frame, made once for all of a thread's subscribers who come from the same edge.
 
 use tickproof_core::codec::Put;
-use tickproof_core::proof::quote::{Quote, Salt};
+use tickproof_core::proof::quote::Salt;
 use tickproof_core::proof::totals::Depth;
 
 use crate::View;
@@ -38,8 +38,18 @@ impl Pieces {
         self.0.get(place(view, quotes, lane, age)).inspect(|entry| fetch(*entry));
     }
 
-    /// Appends a lane's leaf. If the subscriber holds the lane, `base` is the age of that and its number in the frame.
     #[inline]
+    pub fn has(&self, view: &View, quotes: &Quotes, lane: u32, age: u16) -> bool {
+        self.find(view, quotes, lane, age).is_some()
+    }
+
+    #[inline]
+    fn find(&self, view: &View, quotes: &Quotes, lane: u32, age: u16) -> Option<&Entry> {
+        let entry = self.0.get(place(view, quotes, lane, age));
+        entry.filter(|entry| (entry.lane, entry.age, entry.salt) == (lane, age, salt_of(quotes)))
+    }
+
+    /// Appends a lane's leaf. If the subscriber holds the lane, `base` is the age of that and its number in the frame.
     pub fn put(
         &mut self,
         view: &View,
@@ -48,31 +58,25 @@ impl Pieces {
         base: Option<(u16, u32)>,
         out: &mut Vec<u8>,
     ) {
-        let salt = quotes.signed(true, false).statement.salt.expect("it was asked for");
         if let Some((age, number)) = base
-            && let Some(entry) = self.0.get(place(view, quotes, lane, age))
-            && (entry.lane, entry.age, entry.salt) == (lane, age, salt)
+            && let Some(entry) = self.find(view, quotes, lane, age)
         {
             out.put_varint(u64::from(number) + 1);
             // A copy of fixed length needs no call.
             out.extend_from_slice(&entry.bytes);
             return out.truncate(out.len() - PIECE_BYTES + usize::from(entry.length));
         }
-        let quote = quotes.quote(lane).expect("it has a slot");
-        let held = base.and_then(|(age, _)| view.held_quotes(quotes.edge() - u64::from(age))?.quote(lane));
-        let is_alike = |held: &Quote<'_>| {
-            (held.name.is_fenced, held.next, held.amended_at)
-                == (quote.name.is_fenced, quote.next, quote.amended_at)
-        };
-        let Some((held, (age, number))) = held.filter(is_alike).zip(base) else {
-            return quote.put_whole(out);
+        let earlier = base.and_then(|(age, _)| view.held_quotes(quotes.edge() - u64::from(age)));
+        let change = earlier.and_then(|earlier| quotes.sheet.change_since(&earlier.sheet, lane));
+        let Some((([old, new], bars), (age, number))) = change.zip(base) else {
+            return quotes.quote(lane).expect("it has a slot").put_whole(out);
         };
         out.put_varint(u64::from(number) + 1);
         let start = out.len();
-        quote.totals.put_change(&held.totals, Depth::Turnover, out);
-        out.put_blob(quote.bars);
+        new.put_change(old, Depth::Turnover, out);
+        out.put_blob(bars);
 
-        let mut entry = Entry { salt, lane, age: 0, length: 0, bytes: [0; PIECE_BYTES] };
+        let mut entry = Entry { salt: salt_of(quotes), lane, age: 0, length: 0, bytes: [0; PIECE_BYTES] };
         let place = place(view, quotes, lane, age);
         if place >= self.0.len() {
             self.0.resize(ENTRIES + if place < ENTRIES { 0 } else { OLD_ENTRIES }, entry);
@@ -82,6 +86,11 @@ impl Pieces {
             self.0[place] = Entry { age, length: (out.len() - start) as u8, ..entry };
         }
     }
+}
+
+#[inline]
+fn salt_of(quotes: &Quotes) -> Salt {
+    quotes.signed(true, false).statement.salt.expect("it was asked for")
 }
 
 /// Busy lanes have low numbers, so each age starts far from the next, and so does each older edge.

@@ -108,6 +108,13 @@ impl Stream {
         }
     }
 
+    /// Whether movers show that no trade matches its filter up to the edge `to`, which spares a search of its lanes.
+    #[inline]
+    pub(in crate::prove) fn is_clear_to(&self, view: &View, to: u64) -> bool {
+        matches!(self.holding, Holding::Drifts(_))
+            && view.quotes(to).is_some_and(|quotes| self.drifts(view, None, quotes).is_some())
+    }
+
     /// Moves it to the end of that update.
     #[inline]
     pub(super) fn take_step(&mut self, step: Update<'_>) {
