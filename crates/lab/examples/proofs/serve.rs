@@ -189,6 +189,7 @@ pub fn run(mut workload: Workload, subscribers: u64, seconds: u64) -> Result<()>
             name_thread(if epoch < WARM_UP * EPOCHS_A_SECOND { "warm-up" } else { "relay-live" })?;
             wire.since = Instant::now();
             machine.source_mut().set_view(view.clone());
+            machine.handle_age(50 * MS);
             machine.handle_epoch(now);
             wire.serve(machine, &view, &mut prover, now);
             name_thread("proofs")?;
