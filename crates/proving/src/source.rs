@@ -55,6 +55,7 @@ pub struct Proving {
     prover: Prover,
     shared: SharedBundles,
     errands: VecDeque<Errand>,
+    opened: u64,
     delayed: u64,
     panics: Cell<u64>,
     debts: Arc<Debts>,
@@ -74,6 +75,7 @@ impl Proving {
             prover: Prover::default(),
             shared: SharedBundles::default(),
             errands: VecDeque::new(),
+            opened: 0,
             delayed: 0,
             panics: Cell::new(0),
             debts: Arc::default(),
@@ -114,6 +116,11 @@ impl Proving {
     /// The next thing to do. Ask after each call to the machine.
     pub fn poll_errand(&mut self) -> Option<Errand> {
         self.errands.pop_front()
+    }
+
+    /// How many queries it has been asked to open.
+    pub fn opened(&self) -> u64 {
+        self.opened
     }
 
     /// How often a query has been held back by its byte budget.
@@ -189,6 +196,7 @@ impl Source for Proving {
     }
 
     fn open(&mut self, user: User, entry: &Entry<'_>, revision: Revision) -> Result<OpenQuery, Declined> {
+        self.opened += 1;
         let query = entry.text.parse::<Query>().map_err(Declined::invalid)?;
         let plan = Plan::new(&self.config.feed, &query);
         let stream =

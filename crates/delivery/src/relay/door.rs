@@ -10,7 +10,9 @@ use tickproof_protocol::{
 
 use super::lease::{ByDatagram, Lease, Route, Wait};
 use super::limits::User;
+use super::queues::Queue;
 use super::standing::outdated;
+use super::tuning::BUSY_WAIT;
 use super::{Declined, Path, Relay, Source, Wire};
 use crate::tuning::{BEHIND, SHED_WAIT};
 
@@ -104,7 +106,16 @@ impl<S: Source> Relay<S> {
         };
         self.packets.clear();
         match outcome {
-            Ok(Some(slot)) => self.read_datagram_want(slot, path, &want, now),
+            Ok(Some(slot)) => {
+                self.read_datagram_want(slot, path, &want, now);
+                // Silence would send it on to other relays, where it would take more leases.
+                let queue = self.leases[slot as usize].filing.queue(self.queues.end());
+                if queue == Some(Queue::CatchUps)
+                    && self.queues.since(Queue::CatchUps) < Some(now - BUSY_WAIT)
+                {
+                    self.put_reply(tag, &Reply::Late);
+                }
+            }
             Ok(None) => {
                 let cookie = self.cookies.issue(path.remote, tag, now);
                 Datagram::Cookie { counter: want.counter, cookie }.encode(tag, &mut self.packets);
@@ -226,7 +237,7 @@ impl<S: Source> Relay<S> {
             outdated(want.revision, self.source.standing()).filter(|_| knock != Knock::Bare)
         {
             Err(told(want, declined))
-        } else if self.is_draining {
+        } else if self.drain.is_some() {
             Err(not_now("this relay is about to stop"))
         } else if end.0 == 0 || self.source.key_serial() < want.key_serial {
             Err(not_now("this relay has not caught up with the feed"))

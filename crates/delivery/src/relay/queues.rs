@@ -1,12 +1,16 @@
 //! The order in which leases take turns.
+//!
+//! A late subscriber asks again, which costs more than serving it. So those who can still be on time go first, and those
+//! who are late anyway get the rest, in the order in which they came.
 
 use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::{BinaryHeap, HashMap, VecDeque};
 
-use tickproof_core::{Epoch, Nanos};
+use tickproof_core::{Epoch, Nanos, SECOND};
 
-use crate::relay::tuning::HEAVY_PACKETS;
-use crate::tuning::{BEHIND, MARGIN, SHED_WAIT};
+use super::User;
+use super::tuning::{BUSY_WAIT, FEW, HEAVY_PACKETS};
+use crate::tuning::{BEHIND, LONGEST_WAIT, MARGIN, SHED_WAIT};
 
 /// Epochs ahead that have a list of their own. A lease that is due later takes an idle turn on the way.
 const WHEEL_EPOCHS: u64 = 64;
@@ -14,7 +18,7 @@ const WHEEL_EPOCHS: u64 = 64;
 /// Where a lease waits for its turn.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Queue {
-    /// Repairs, first updates and answers: small, and already late.
+    /// Answers, and requested updates while nothing else is late.
     Repairs,
     /// Updates of the newest epochs.
     Live,
@@ -68,6 +72,17 @@ pub(super) enum Next {
     Stranger,
 }
 
+/// What makes turns wait, which decides how long catch-ups give way to live updates.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Pressure {
+    /// The rate does. All go in the order in which they came, since the rate grows with their wait.
+    Link,
+    /// Nothing but the processor does. Catch-ups give way for as long as their subscribers are patient.
+    Processor,
+    /// Not all can be served on time, for no trouble that is about to pass. The late get turns often enough to stay fresh.
+    Overload,
+}
+
 /// How a lease ranks among those that are due together.
 #[derive(Clone, Copy)]
 pub(super) struct Rank {
@@ -89,14 +104,20 @@ pub(super) struct Queues {
     turns_issued: u32,
     /// The turns since a stranger had one.
     lease_turns: usize,
-    /// Whether live updates go first, and those that are late anyway get a turn just often enough to stay fresh.
-    /// Otherwise all go in the order in which they came, so that everybody soon hears from the relay and stops asking.
-    pub is_strict: bool,
+    pressure: Pressure,
+    /// The end when nothing was last late.
+    served_end: Epoch,
+    /// A second of the clock, and how often each address has been [put off](Self::for_request) in it. Strangers choose the keys.
+    requests: (Nanos, HashMap<User, usize>),
 }
 
 impl Rank {
     pub fn is_bulk(self) -> bool {
         self.usage > HEAVY_PACKETS[1]
+    }
+
+    pub fn is_light(self) -> bool {
+        self.usage <= HEAVY_PACKETS[0]
     }
 
     /// Light leases go first: those that were held back, and then the oldest. So each has a steady lateness, and the newest are shed.
@@ -105,7 +126,7 @@ impl Rank {
         if self.is_bulk() {
             BULK | self.usage as u64
         } else {
-            u64::from(self.usage > HEAVY_PACKETS[0]) << 62 | u64::from(!self.is_held) << 61 | self.birth
+            u64::from(!self.is_light()) << 62 | u64::from(!self.is_held) << 61 | self.birth
         }
     }
 }
@@ -121,7 +142,9 @@ impl Queues {
             bulk: BinaryHeap::new(),
             turns_issued: 0,
             lease_turns: 0,
-            is_strict: false,
+            pressure: Pressure::Processor,
+            served_end: end,
+            requests: Default::default(),
         }
     }
 
@@ -130,9 +153,37 @@ impl Queues {
         self.end
     }
 
+    pub fn tick(&mut self, pressure: Pressure, now: Nanos) {
+        (self.pressure, self.served_end) = (pressure, self.served_end(now));
+        if self.requests.0 != now / SECOND {
+            self.requests = (now / SECOND, HashMap::new());
+        }
+    }
+
+    /// Whether a turn has waited for longer than an epoch's own updates explain.
+    pub fn is_behind(&self, now: Nanos) -> bool {
+        [(Queue::Repairs, MARGIN), (Queue::Live, BUSY_WAIT), (Queue::CatchUps, MARGIN)]
+            .into_iter()
+            .any(|(queue, wait)| self.since(queue).is_some_and(|since| now - since >= wait))
+    }
+
+    /// The end up to which everybody has been served, which is all that a newcomer can count on.
+    pub fn served_end(&self, now: Nanos) -> Epoch {
+        if self.is_behind(now) { self.served_end } else { self.end }
+    }
+
+    /// Where an update waits that `user` has asked for, if it may not go first. Anyone can ask for a costly one with a small
+    /// packet, so an address that asks for many gets only what is left.
+    pub fn for_request(&mut self, user: User) -> Queue {
+        let requests = self.requests.1.entry(user).or_default();
+        *requests += 1;
+        if *requests > FEW { Queue::Bulk } else { Queue::CatchUps }
+    }
+
     /// Puts a lease at the back of a queue, and out of any other.
     pub fn push(&mut self, filing: &mut Filing, rank: Rank, queue: Queue, now: Nanos) {
-        let queue = if rank.is_bulk() { Queue::Bulk } else { queue };
+        let is_heavy = rank.is_bulk() || (queue == Queue::CatchUps && !rank.is_light());
+        let queue = if is_heavy { Queue::Bulk } else { queue };
         let turn = self.issue(filing, rank.slot, Waiting::In(queue));
         match queue {
             Queue::Bulk => self.bulk.push(Reverse((rank.order(), now, turn))),
@@ -176,7 +227,7 @@ impl Queues {
         let mut shed = 0;
         while let Some(&(since, turn)) = self.lines[Queue::Live as usize].front() {
             if counts(turn) {
-                if !self.is_strict || now - since < SHED_WAIT {
+                if now - since < SHED_WAIT || self.pressure == Pressure::Link {
                     break;
                 }
                 self.lines[Queue::CatchUps as usize].push_back((since, turn));
@@ -198,14 +249,20 @@ impl Queues {
     #[inline]
     pub fn next(&mut self, has_stranger: bool, now: Nanos) -> Option<Next> {
         let mut queue = ORDER.into_iter().find(|queue| self.since(*queue).is_some());
+        // Catch-ups may delay live updates by their margin. In the end they go first, so that their results stay fresh.
+        let patience = match self.pressure {
+            Pressure::Link => 0,
+            Pressure::Processor => LONGEST_WAIT,
+            Pressure::Overload => BEHIND + SHED_WAIT,
+        };
         let overtakes = |since: Nanos| {
-            self.since(Queue::Live)
-                >= Some(if self.is_strict && now - since < BEHIND + SHED_WAIT { now - MARGIN } else { since })
+            self.since(Queue::Live) >= Some(if now - since < patience { now - MARGIN } else { since })
         };
         if queue == Some(Queue::Live) && self.since(Queue::CatchUps).is_some_and(overtakes) {
             queue = Some(Queue::CatchUps);
         }
-        let is_pressed = self.is_strict && self.since(Queue::Live).is_some_and(|since| now - since > MARGIN);
+        let is_pressed = self.pressure == Pressure::Overload
+            && self.since(Queue::Live).is_some_and(|since| now - since > MARGIN);
         let is_strangers =
             has_stranger && (queue.is_none() || self.lease_turns >= if is_pressed { 8 } else { 1 });
         self.lease_turns = if is_strangers { 0 } else { self.lease_turns + 1 };
@@ -213,10 +270,10 @@ impl Queues {
     }
 
     #[inline]
-    pub fn pop(&mut self, queue: Queue) -> Option<Turn> {
+    pub fn pop(&mut self, queue: Queue) -> Option<(Nanos, Turn)> {
         match queue {
-            Queue::Bulk => self.bulk.pop().map(|Reverse((.., turn))| turn),
-            _ => self.lines[queue as usize].pop_front().map(|(_, turn)| turn),
+            Queue::Bulk => self.bulk.pop().map(|Reverse((_, since, turn))| (since, turn)),
+            _ => self.lines[queue as usize].pop_front(),
         }
     }
 

@@ -68,10 +68,11 @@ impl<S: Source> Relay<S> {
         self.standbys.streams.push((stream, number));
     }
 
-    /// Pongs do not queue, since subscribers tell distances by them.
+    /// Pongs do not queue, since subscribers tell distances by them, and a busy relay from a dead one.
     pub(super) fn answer_pings(&mut self, wire: &mut impl Wire, now: Nanos) {
         while let Some((path, tag, number)) = self.standbys.datagrams.pop() {
-            let pong = Pong { cookie: Some(self.cookies.issue(path.remote, tag, now)), ..self.pong(number) };
+            let pong =
+                Pong { cookie: Some(self.cookies.issue(path.remote, tag, now)), ..self.pong(number, now) };
             let (mut frame, mut packet) = (Vec::new(), Vec::new());
             Reply::Pong(pong).encode(&mut frame);
             Train { number: 0, bytes: &frame, datagram_bytes: MAX_DATAGRAM_BYTES }.encode(
@@ -83,19 +84,20 @@ impl<S: Source> Relay<S> {
             wire.datagrams(&path, &packet, MAX_DATAGRAM_BYTES);
         }
         while let Some((stream, number)) = self.standbys.streams.pop() {
-            let (pong, mut frame) = (Reply::Pong(self.pong(number)), Vec::new());
-            match self.by_stream.get(&stream) {
-                Some(&slot) if self.standbys.slots.contains(&slot) => {
+            let Some(&slot) = self.by_stream.get(&stream) else { continue };
+            let (pong, mut frame) = (Reply::Pong(self.pong(number, now)), Vec::new());
+            let lease = &mut self.leases[slot as usize];
+            let is_next = matches!(lease.filing.queue(self.queues.end()), Some(Queue::Repairs | Queue::Live));
+            match &mut lease.route {
+                Route::Stream(route) if !is_next && !route.is_blocked && route.written == 0 => {
                     pong.encode(&mut frame);
-                    if !wire.write(stream, &frame) {
+                    route.is_blocked = !wire.write(stream, &frame);
+                    if route.is_blocked && self.standbys.slots.contains(&slot) {
                         self.dismiss(slot, &Reply::Bye);
                     }
                 }
-                Some(&slot) if self.leases[slot as usize].is_open => {
-                    self.tell(slot, &pong);
-                    self.file(slot, Queue::Repairs, now);
-                }
-                _ => {}
+                // It goes with the update that is about to leave, or after the frames that are under way.
+                _ => self.tell(slot, &pong),
             }
         }
     }
@@ -116,8 +118,9 @@ impl<S: Source> Relay<S> {
         }
     }
 
-    fn pong(&self, number: u16) -> Pong {
-        let end = if self.is_draining { Epoch(0) } else { self.queues.end() };
+    /// A subscriber whose home is behind gains nothing by coming to a relay that is too.
+    fn pong(&self, number: u16, now: Nanos) -> Pong {
+        let end = if self.drain.is_some() { Epoch(0) } else { self.queues.served_end(now) };
         Pong { number, end, list_serial: self.source.relays().map_or(0, |list| list.serial), cookie: None }
     }
 }

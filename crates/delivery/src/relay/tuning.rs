@@ -1,7 +1,7 @@
 //! The relay's tuning constants, each with its reason.
 
 use tickproof_core::{MS, Nanos, SECOND};
-use tickproof_protocol::{Allowance, SAFE_DATAGRAM_BYTES};
+use tickproof_protocol::Allowance;
 
 use crate::tuning::OPENING;
 
@@ -13,8 +13,6 @@ pub const TRIAL: Nanos = 2 * OPENING;
 pub const TURN_BYTES: usize = 64 << 10;
 /// What a stream's jobs aim at together. Each piece has a cost of its own, and a move loses the one under way.
 pub const PIECE_BYTES: usize = 256 << 10;
-/// A requested update of more than this is proven only while nothing waits long for it.
-pub const COSTLY_BYTES: usize = 4 * SAFE_DATAGRAM_BYTES;
 /// Looking through more queries than this takes as long as a few updates, so no request has that done ahead of them.
 pub const MANY_QUERIES: usize = 1024;
 /// Leases that are sent to a stream for a list of relays that fits no train. Each then takes an open file for 20 s.
@@ -27,6 +25,8 @@ pub const RECENT_BYTES: usize = 16 << 20;
 pub const NONCES: Allowance = Allowance { per_second: 4.0, burst: 8.0 };
 /// How long datagrams are kept short after the loss of a long one.
 pub const SHORT_FOR: Nanos = 600 * MS;
+/// How long a full relay takes to ask all its subscribers to leave. They take two seconds more, and a drain lasts for ten.
+pub const DRAIN_TIME: Nanos = 7 * SECOND;
 
 // The relay's order.
 

@@ -66,7 +66,7 @@ impl Subscriber {
         } else if now >= self.placement.ping_at {
             self.placement.ping_at = NEVER;
             self.standby().inspect(|standby| self.ping_standby(*standby, now));
-        } else if self.queries.iter().all(|query| query.is_joining) {
+        } else if self.queries.iter().all(|query| query.is_joining) || self.spares_relays(now) {
             let later = now + self.pause(Backoff::steady(FIRST_STANDBY), 0);
             (self.placement.seek_at, self.placement.look_at) =
                 (later.max(self.placement.seek_at), later.max(self.placement.look_at));
@@ -75,6 +75,12 @@ impl Subscriber {
         } else {
             self.look(home, now);
         }
+    }
+
+    /// Whether the next look or the search for a standby waits. If home is busy then so are the others, most likely. Only a
+    /// standby is worth their time then, and not while a crowd that has just moved catches up.
+    fn spares_relays(&self, now: Nanos) -> bool {
+        self.home.deadline.is_full && (now < self.placement.seek_at || !self.placement.has_settled(now))
     }
 
     /// Call before a contact is dismissed. Unless it was [released](Self::release), it has failed at what it was asked.
@@ -178,6 +184,12 @@ impl Subscriber {
         let (wish, tries, relay) = (self.wish(), self.placement.tries, self.contacts[home].relay().clone());
         self.placement.tries = if wish.is_some() { tries.saturating_add(1) } else { 0 };
         self.placement.leave_at = now + self.successor_pause();
+        // The standby needs no handshake.
+        if let Some(standby) = self.standby().filter(|_| wish == Some(Wish::Leave)) {
+            let key_serial = self.lowest_serial();
+            self.contacts[standby].enlist(Role::Successor, key_serial, now);
+            return self.ask(standby, now);
+        }
         let transport = match wish {
             Some(Wish::Datagrams) => Transport::Datagrams,
             _ => self.contacts[home].link.transport(),

@@ -208,8 +208,10 @@ impl Stream {
             () if self.goes_ahead() && epochs < PAGE_EPOCHS => 50 * epochs,
             () => 200 + 100 * epochs,
         };
+        // Missed steps are proven from the moments, like live ones. A board's are not.
+        let is_forgotten = epochs > PAGE_EPOCHS && (plan.is_board() || view.moments.at(self.known).is_none());
         let (bytes, reads_history) =
-            (100 + lanes * lane_bytes, joins || epochs > PAGE_EPOCHS || self.held_stretch().is_some());
+            (100 + lanes * lane_bytes, joins || is_forgotten || self.held_stretch().is_some());
         if reads_history || view.state.directory.logs.edge <= self.known {
             return Estimate { bytes, reads_history };
         }

@@ -2,6 +2,7 @@
 //!
 //! `quick` runs by default. The other cases are the sweep, which `--ignored` runs. See `docs/simulation.md`.
 
+mod audience;
 mod loss;
 mod luck;
 mod misses;

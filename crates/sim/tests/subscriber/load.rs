@@ -4,14 +4,19 @@ use tickproof_core::nanos;
 use tickproof_delivery::Choice;
 use tickproof_sim::judge::{Waits, assert_current, assert_safe, assert_well};
 use tickproof_sim::net::{End, Link, Unit};
-use tickproof_sim::{World, ms};
+use tickproof_sim::{Activity, World, ms};
 
 use super::DATAGRAMS;
 use crate::support::*;
 
 /// A relay whose hundred subscribers, each due in every epoch, take this share of its processor.
 fn loaded(share: f64) -> World {
-    let mut world = started(DATAGRAMS, 1);
+    loaded_among(1, share)
+}
+
+/// The same as the first of so many relays.
+fn loaded_among(relays: usize, share: f64) -> World {
+    let mut world = started(DATAGRAMS, relays);
     join(&mut world, 100, &[VWAP]);
     world.run(3000);
     let before = world.relays[0].processor.used;
@@ -129,4 +134,47 @@ fn a_relay_slows_down_for_a_proxys_full_link() {
         let sent = (world.relays[0].stats().bundles - before) / 5 - 10 * others as u64;
         assert!(sent < 700, "it has not slowed down beside {others}: {sent} updates a second");
     }
+}
+
+#[test]
+fn a_busy_relay_sends_its_subscribers_away_in_turn() {
+    let mut world = loaded_among(2, 0.7);
+    world.run(5000);
+    world.drain(0);
+    world.run(3000);
+    assert!((30..90).contains(&world.relays[0].stats().leases), "{:?}", world.relays[0].stats());
+    world.run(6000);
+    assert_eq!(world.relays[0].stats().leases, 0);
+    assert_well(&world);
+    assert!(never_stale(&world));
+}
+
+#[test]
+fn a_stall_of_a_relay_that_says_it_is_busy_sends_nobody_to_the_standby() {
+    let mut world = loaded_among(2, 0.5);
+    for _ in 0..20 {
+        world.relays[0].processor.cores *= 0.964;
+        world.run(500);
+    }
+    let (before, now) = (world.relays[1].stats().admitted, world.now());
+    assert!(world.relays[0].stats().merging > 0.0 && before < 10, "{:?}", world.relays[0].stats());
+    world.relays[0].processor.stall(ms(300), now);
+    world.run(3000);
+    assert_safe(&world);
+    assert!(longest_wait(&world) > ms(300), "the stall hit nothing");
+    assert_eq!(world.relays[1].stats().admitted, before);
+}
+
+#[test]
+fn five_missed_seconds_are_proven_at_once_and_not_from_history() {
+    let mut world = started(DATAGRAMS, 2);
+    world.join(&[EVERY_SECOND; 3]);
+    world.run(3000);
+    world.kill(0);
+    world.set_activity(0, Activity::Stopped);
+    world.run(5000);
+    world.set_activity(0, Activity::Reading);
+    world.run(1000);
+    assert_well(&world);
+    assert_eq!((world.users[0].relay(), world.relays[1].stats().pieces), (Some(1), 0));
 }

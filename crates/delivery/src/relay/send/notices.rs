@@ -60,7 +60,9 @@ impl<S: Source> Relay<S> {
         }
         let lease = &mut self.leases[slot as usize];
         // A datagram may be lost, so each says it again.
-        if self.is_draining && !matches!(&lease.route, Route::Stream(route) if route.knows_of_drain) {
+        if self.drain.is_some_and(|drain| drain.has_reached(slot))
+            && !matches!(&lease.route, Route::Stream(route) if route.knows_of_drain)
+        {
             let reason = "this relay is about to stop";
             Reply::Refused { id: None, refusal: Refusal::Draining, reason }.encode(&mut self.frames);
             if let Route::Stream(route) = &mut lease.route {

@@ -25,6 +25,7 @@ impl Search {
             (Some(home), Some(noticed_at)) => survey
                 .overdue_at
                 .max(noticed_at + home.link.repair_time())
+                .max(self.awaits_busy_home_until(scene, survey, noticed_at))
                 .max(self.awaits_feed_until(scene, survey)),
         };
         let round = PATIENT_ROUND[usize::from(scene.queries.iter().all(|query| query.is_joining))];
@@ -242,6 +243,16 @@ impl Search {
         })
     }
 
+    /// Until when a home that says that it is busy holds the search. The result most likely stands in its queue, and each
+    /// relay that is asked would do as much work again. Only the standby is asked before the limit.
+    fn awaits_busy_home_until(&self, scene: &Scene<'_>, survey: &Survey, noticed_at: Nanos) -> Nanos {
+        match () {
+            () if !scene.home.deadline.is_full || !survey.is_urgent => -NEVER,
+            () if self.steps == 0 => survey.limit_at.min(noticed_at + BEHIND),
+            () => survey.limit_at,
+        }
+    }
+
     /// Until when a home whose feed is late holds the search. The others' most likely are too, so only one is asked before
     /// the limit, just in time for no query to turn stale.
     fn awaits_feed_until(&self, scene: &Scene<'_>, survey: &Survey) -> Nanos {
@@ -303,12 +314,15 @@ impl Search {
     }
 }
 
-/// Whether home has lately said or shown that it is late, unless it has lagged for long.
+/// Whether home has lately said or shown that it is late, unless it has been so for long.
 fn is_home_troubled(scene: &Scene<'_>) -> bool {
     let (it, is_recent) = (&scene.home.deadline, |at| scene.now - at < PEAK_MEMORY);
     let is_late =
         it.lacks_epoch || it.is_full || it.slow_since.is_some() || it.caught_up_at.is_some_and(is_recent);
-    scene.contacts.home().is_some() && is_late && it.lags_since.is_none_or(is_recent)
+    scene.contacts.home().is_some()
+        && is_late
+        && it.lags_since.is_none_or(is_recent)
+        && it.slow_since.is_none_or(is_recent)
 }
 
 /// How many relays may say no at no cost: the whole list, if results are missing or a query may have to end.
