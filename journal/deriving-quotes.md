@@ -32,6 +32,8 @@ An epoch has about 5,000 lanes that trade. A lane's quote also changes when a tr
 | At most 65,535 slots | The tree costs 40 ns a slot in every epoch, whether the lane trades or not | The prototype's 16,384 left most of a wide market to the directory |
 | A node derives nothing for 50 epochs after a checkpoint | The movers need each lane's last price from before those epochs, which may be hours old | Reading the last two trades files gives the bars, but not that price |
 
+With the same symbols among a million that are listed, a relay took 49 ms to rebuild an epoch where it took 32 without quotes, in one run each. My guess is that a pass then finds few lanes in each group of 64, so that their cache misses do not overlap.
+
 The limit for the tree is two blocks of SHA-256 a slot. By my estimate sixteen at once take 11 ns a block, which makes 1.3 ms. It takes 2.3.
 
 | Step, each on top of the one above | Deriving, ms | Salting and checking at a relay, ms |
