@@ -28,10 +28,28 @@ For a gap from damage or from an earlier release there is no brink. A member the
 
 A member vouches for what it holds, so brinks reach new members and backups only over the members' own TLS. A first draft copied them over the feed under a vouch, by which a thief of the present key could have planted one that outlasted the rotation.
 
-## What stays
+## A gap that only the archive has
 
-A member that has a `retention_s` forgets old heads. If a gap then opens in the archive, nobody trusted knows the head before it. The archive could show that head with its old signature, but its word and a retired key together must not make a result.
-Members could keep the digest of each expired page's last head, at under a megabyte a day, and copy those as they do brinks. That is not built.
+A member that has a `retention_s` deletes old heads. If a gap then opened in the archive, by damage or by `archive release`, nobody trusted knew the head before it.
+
+| Option | Verdict |
+|---|---|
+| The archive brings the head with its old signature | Unsound. The archive's word and a retired key together would make a result |
+| An operator's command brings it | The operator has only the archive to take it from, so this is the same trust, given once. It also leaves the trades unprovable until somebody notices |
+| The same, only while that key is the present one | Sound, but it ends at the next rotation |
+| Members give the archive a MAC of each head in advance | Whoever has a lost member's disk has that key too, and no recovery retires it |
+| `archive release` notes the archive's last head | It does nothing for damage |
+| **Members keep a fingerprint of each deleted page's last head** | Chosen. It needs no new trust and no command, and takes 32 bytes a page |
+
+The fingerprint covers the head's stint, and a member computes it anew from its present stints. So one from a history that was given up matches nothing, files merge as plain sets, and nothing is ever taken out of them.
+They are stored before the deletion, for all held pages of that pack at once, so a member with an hour's retention syncs one more file an hour. A long backlog is read two packs at a time, and its deletion waits unless the disk is short of room.
+If the write fails, deletion goes on, and the member gets them from the others. They reach new members and backups as brinks do. Witnesses store them too, to no purpose, because a folder does not say which of the two it belongs to.
+
+A first draft refused a query as `history_gone` just after the archive's start, since the members' last answers were from before it knew of its gap. An answer now counts against a head only if that head was brought.
+
+The replay to that head needs a milestone after the gap before it, and there was one for each pack of 1,024 pages. So an archive that was down twice within an hour refused the time between. It now stores another after each gap. Two places of damage within one pack can still leave the time between them unprovable.
+
+Heads that release 0.5.0 or an earlier one has deleted have no fingerprint, and that stays a known issue.
 
 ## A job that lay in the gap
 

@@ -117,8 +117,8 @@ pub(crate) enum Order {
     Keep(Keeping, Option<[u8; 32]>),
     /// Answered by the node's [`Taken`](crate::sealer::Taken) files.
     Taken,
-    /// Answered by the contents of a brink that the asker lacks, if there is one.
-    CopyBrink(crate::recovery::brinks::Held),
+    /// Answered by the contents of what is wanted, if there are any.
+    CopyBrink(crate::recovery::brinks::Wanted),
 }
 
 /// Sent as the value inside, since the asker knows its type.
@@ -327,8 +327,8 @@ pub(crate) async fn obey(shared: &Shared, order: Order) -> Result<Answer> {
         Order::CopyHead(epoch) => {
             return Ok(Answer::Head(shared.outlet.signed_head(epoch).await.map(|head| head.0)));
         }
-        Order::CopyBrink(held) => {
-            return crate::recovery::brinks::next_lacked(&shared.outlet, held).await.map(Answer::Brink);
+        Order::CopyBrink(wanted) => {
+            return crate::recovery::brinks::lend(&shared.outlet, wanted).await.map(Answer::Brink);
         }
         Order::Inventory => {
             return Inventory::of(recovery).await.map(Answer::Inventory);

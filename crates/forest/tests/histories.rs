@@ -1,6 +1,7 @@
 //! A folder meets another history than its own.
 
 use std::fs;
+use std::sync::Arc;
 
 use tempfile::TempDir;
 use tickproof_core::*;
@@ -190,10 +191,10 @@ fn a_lost_page_hides_earlier_ones_from_the_newest_head_and_not_from_the_one_befo
         Prover::default().advance(view, &mut stream, 0, &mut Vec::new())
     };
     let (view, signer) = (forest.view(), signer());
-    assert_eq!((prove(&view), view.vouches(&signer)), (Ok(true), Some(Vec::new())));
+    assert_eq!((prove(&view), view.vouches(&signer, &[])), (Ok(true), Some(Vec::new())));
     both(BRANCH).into_iter().for_each(|id| forest.archive().set_aside(id));
     assert!(prove(&view).is_err());
-    let vouch = view.vouches(&signer).unwrap()[0];
+    let vouch = view.vouches(&signer, &[]).unwrap()[0];
     assert_eq!(prove(&forest.archive().replay_to(&view, &vouch.head).unwrap().under(vouch, &view)), Ok(true));
 }
 
@@ -218,4 +219,63 @@ fn a_brink_outlasts_a_restart_and_a_damaged_one_counts_as_absent() {
     fs::write(dir.path().join(format!("{:012}.brink", last.0)), "rot").unwrap();
     let view = open();
     assert_eq!(view.archive().brinks(&view), []);
+}
+
+/// A member that has deleted all but its newest pages.
+fn forgetful(sequel: Sequel) -> (Arc<View>, TempDir) {
+    let (forest, dir) = history(sequel);
+    drop(forest);
+    Archive::bind(&(&dir).into()).unwrap();
+    let open =
+        || Forest::open(&dir, feed(), Retention { trades_epochs: 1, pages_epochs: 1 }).unwrap().unwrap();
+    let forest = open();
+    forest.archive().keep(&forest.view(), Kept { page: PAGES, owed: PAGES });
+    drop(forest);
+    (open().view(), dir)
+}
+
+#[test]
+fn a_member_vouches_for_the_heads_that_it_has_deleted_and_for_no_others() {
+    let [ours, lost] = [RECOVERED, LOST].map(|sequel| {
+        let (forest, _dir) = history(sequel);
+        let last = |page| forest.view().epoch(Epoch(page * PAGE_EPOCHS - 1)).unwrap().head.head;
+        Vec::from_iter((1..=PAGES).map(last))
+    });
+    let vouched = |view: &View, brought: &[Head]| {
+        Vec::from_iter(view.vouches(&signer(), brought).unwrap().iter().map(|vouch| vouch.head))
+    };
+    let (member, dir) = forgetful(RECOVERED);
+    assert!(member.epoch(ours[BRANCH as usize].epoch).is_err());
+    assert_eq!(vouched(&member, &ours), ours);
+    let forged = Vec::from_iter(ours.iter().map(|head| Head { directory: Digest([1; 32]), ..*head }));
+    assert_eq!(vouched(&member, &forged), []);
+
+    // Another member's fingerprints mend a damaged file, and those of a history that was given up do no harm.
+    let (sound, (other, _other_dir)) = (member.archive().export_old_heads(0), forgetful(LOST));
+    fs::write(dir.path().join(format!("{:012}.heads", 0)), "rot").unwrap();
+    assert!(!vouched(&member, &ours).contains(&ours[0]));
+    for contents in [sound, other.archive().export_old_heads(0)] {
+        member.archive().merge_old_heads(0, &contents).unwrap();
+    }
+    assert_eq!(vouched(&member, &ours), ours);
+    assert_eq!(vouched(&member, &lost), ours[..BRANCH as usize]);
+}
+
+#[test]
+fn it_replays_to_a_head_between_two_gaps_in_one_pack() {
+    let ((origin, _origin_dir), dir) = (history(RECOVERED), TempDir::new().unwrap());
+    let mut forest = Forest::create(&dir, feed(), Retention::FOR_EVER).unwrap();
+    forest.archive().keep_milestones();
+    let keyring = &mut Keyring::new(feed(), 0);
+    for page in 0..PAGES {
+        for epoch in (page * PAGE_EPOCHS..(page + 1) * PAGE_EPOCHS).map(Epoch) {
+            forest.follow(origin.view().epoch(epoch).unwrap(), keyring).unwrap();
+        }
+        forest.flush().unwrap();
+        if page == 2 {
+            both(page).into_iter().for_each(|id| forest.archive().set_aside(id));
+        }
+    }
+    let head = origin.view().epoch(Epoch(6 * PAGE_EPOCHS - 1)).unwrap().head.head;
+    assert!(forest.archive().replay_to(&forest.view(), &head).is_some());
 }

@@ -200,6 +200,54 @@ fn a_gap_in_the_archive_does_not_hide_the_history_before_it() {
 
 #[test]
 #[ignore = "long"]
+fn nor_does_one_after_a_head_that_the_members_have_deleted_even_under_later_keys_and_on_new_disks() {
+    let change =
+        |spec: &mut Spec| (spec.relays, spec.epoch_ms, spec.witnesses, spec.has_archive) = (0, 20, 3, true);
+    // This retention is only the members', so nothing but the operator releases history.
+    let network = Network::with_topology(change, |topology| topology.retention_s = Some(1));
+    let address = network.node(WITNESS).address;
+    let publish_in_pages = |name: &str| {
+        for page in 0..5 {
+            let stream = format!("{name}-{page}");
+            network.run(&["publish", "--to=publisher.toml", "--stream", &stream, "trades.csv"]).succeeds();
+            network.pass_pages(1);
+        }
+    };
+    let ask = |relay: &str, query: &str| network.run(&["query", "--feed=feed.toml", "--relay", relay, query]);
+    Ledger::new(network.dir(), 20);
+    publish_in_pages("kept");
+    let query = network.trades_until_now();
+    network.pass_pages(2);
+    ask(&address, &network.trades_until_now()).succeeds();
+    wait_until("the archive has all history", || missing_at_archive(&network) == 0);
+    network.pass_pages(2);
+    network.kill(WITNESS).unwrap();
+    // The nodes that lead to those pages are now made in later ones.
+    publish_in_pages("lost");
+    publish_in_pages("also lost");
+    let lost = network.trades_until_now();
+    network.pass_pages(40);
+    network.operate(&["archive", "release", "--before", &jiff::Timestamp::now().to_string()]).succeeds();
+    network.pass_pages(6);
+    network.restart(WITNESS).unwrap();
+    let count = || {
+        let asked = ["query", "--feed=feed.toml", "--json", "--relay", &address, &query];
+        let events = network.run(&asked).succeeds().events();
+        events.iter().find_map(|event| event["added"].as_array()).unwrap().len()
+    };
+    assert!(ask(&address, &lost).ends_with(1).stderr().contains("gone"));
+    assert_eq!(count(), 100);
+    network.operate(&["keys", "rotate"]).succeeds();
+    assert_eq!(count(), 100);
+
+    network.operate(&["backup", "--to", "backup"]).exit_code();
+    network.restore_all("backup");
+    network.recover(&[]);
+    assert_eq!(count(), 100);
+}
+
+#[test]
+#[ignore = "long"]
 fn members_keep_what_the_archive_lacks_while_it_moves() {
     let mut ports = Ports::new(None);
     let change =

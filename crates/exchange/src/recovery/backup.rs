@@ -27,7 +27,7 @@ use crate::recovery::backup_folder::{
     GONE_FILE, Gone, LOG_FILE, LOST_AND_FOUND, filed_until, is_intact, lock, open_forest, read_log,
     signing_keys, store, unread_forest, write_log,
 };
-use crate::recovery::brinks::{self, Held, Lender};
+use crate::recovery::brinks::{self, Lender, Wanted};
 use crate::recovery::salvage::SALVAGE_DIR;
 use crate::replica::checkpoint_in;
 use crate::sealer::FOREST_DIR;
@@ -346,8 +346,8 @@ impl Holder for OrderLink<'_> {
 }
 
 impl Lender for OrderLink<'_> {
-    async fn brink(&mut self, held: Held) -> Result<Option<Bytes>> {
-        self.ask(&Order::CopyBrink(held)).await
+    async fn borrow(&mut self, wanted: Wanted) -> Result<Option<Bytes>> {
+        self.ask(&Order::CopyBrink(wanted)).await
     }
 }
 

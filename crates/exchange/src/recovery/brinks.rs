@@ -1,14 +1,15 @@
-//! Copies [brinks](tickproof_forest::Archive::keep_brink) to new members and to backups. A member vouches for each that it
-//! holds, so they come only from another member, over an authenticated link.
+//! Copies [brinks](tickproof_forest::Archive::keep_brink) and old heads to new members and to backups. A member vouches for
+//! each that it holds, so they come only from another member, over an authenticated link.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use futures_util::future::join_all;
-use tickproof_core::Epoch;
+use serde::{Deserialize, Serialize};
+use tickproof_core::{Digest, Epoch};
 use tickproof_forest::View;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
@@ -21,40 +22,72 @@ use crate::recovery::questions::Question;
 use crate::recovery::state::Recovery;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// A member that has joined lacks the old heads of pages that the others delete a little later.
+const ASK_AGAIN: Duration = Duration::from_secs(600);
 
-/// What the asker has: the epoch with which its history ends, and the last epochs of its brinks.
-pub(crate) type Held = (Epoch, Vec<Epoch>);
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Wanted {
+    /// A brink that the asker lacks, given the epoch with which its history ends and the last epochs of its brinks.
+    Brink(Epoch, Vec<Epoch>),
+    /// The list of the files of [old heads](tickproof_forest::Archive::old_heads).
+    ListOfHeads,
+    /// The one that starts with this page.
+    Heads(u64),
+}
 
-/// The contents of a brink of this node's history that the asker lacks.
-pub(crate) async fn next_lacked(outlet: &Outlet, (end, held): Held) -> Result<Option<Bytes>> {
+/// The contents of what is wanted of this node.
+pub(crate) async fn lend(outlet: &Outlet, wanted: Wanted) -> Result<Option<Bytes>> {
     let view = outlet.view().filter(|_| outlet.is_serving()).context("starting")?;
-    let read = move || {
-        let lacked = view.archive().brinks(&view).into_iter().map(|head| head.epoch);
-        lacked
-            .filter(|last| *last < end && !held.contains(last))
-            .find_map(|last| view.archive().export_brink(last))
+    let read = move || match wanted {
+        Wanted::Brink(end, held) => {
+            let lacked = view.archive().brinks(&view).into_iter().map(|head| head.epoch);
+            lacked
+                .filter(|last| *last < end && !held.contains(last))
+                .find_map(|last| view.archive().export_brink(last))
+        }
+        Wanted::ListOfHeads => postcard::to_stdvec(&view.archive().old_heads()).ok(),
+        Wanted::Heads(first_page) => Some(view.archive().export_old_heads(first_page)),
     };
     Ok(spawn_blocking(read).await?.map(Bytes::from))
 }
 
-/// A way to ask one member for its [`next_lacked`].
+/// A way to ask one member to [`lend`].
 pub(crate) trait Lender {
-    fn brink(&mut self, held: Held) -> impl Future<Output = Result<Option<Bytes>>> + Send;
+    fn borrow(&mut self, wanted: Wanted) -> impl Future<Output = Result<Option<Bytes>>> + Send;
 }
 
 impl Lender for Peer {
-    async fn brink(&mut self, held: Held) -> Result<Option<Bytes>> {
-        self.call(&Question::Brink(held), FILE_TIME).await
+    async fn borrow(&mut self, wanted: Wanted) -> Result<Option<Bytes>> {
+        self.call(&Question::Brink(wanted), FILE_TIME).await
     }
 }
 
-/// Stores the brinks that a `member` has, and says whether it has answered.
+/// Stores the brinks and the old heads that a `member` has, and says whether it has answered.
 pub(crate) async fn copy(view: &Arc<View>, member: &mut impl Lender) -> Result<bool> {
+    Ok(copy_brinks(view, member).await? && copy_old_heads(view, member).await?)
+}
+
+async fn copy_old_heads(view: &Arc<View>, member: &mut impl Lender) -> Result<bool> {
+    let Ok(Some(list)) = member.borrow(Wanted::ListOfHeads).await else { return Ok(false) };
+    let (theirs, own): (BTreeMap<u64, Digest>, _) = (postcard::from_bytes(&list)?, view.clone());
+    let ours = spawn_blocking(move || own.archive().old_heads()).await?;
+    for (first_page, digest) in theirs {
+        if ours.get(&first_page) != Some(&digest) {
+            let Ok(Some(contents)) = member.borrow(Wanted::Heads(first_page)).await else { return Ok(false) };
+            let view = view.clone();
+            let store = move || view.archive().merge_old_heads(first_page, &contents);
+            spawn_blocking(store).await?.context("cannot store the heads of deleted pages")?;
+        }
+    }
+    Ok(true)
+}
+
+async fn copy_brinks(view: &Arc<View>, member: &mut impl Lender) -> Result<bool> {
     let own = view.clone();
     let held = spawn_blocking(move || own.archive().brinks(&own)).await?;
     let mut held = Vec::from_iter(held.iter().map(|head| head.epoch));
     loop {
-        let contents = match member.brink((view.end(), held.clone())).await {
+        let contents = match member.borrow(Wanted::Brink(view.end(), held.clone())).await {
             Ok(Some(contents)) => contents,
             answer => return Ok(answer.is_ok()),
         };
@@ -70,15 +103,18 @@ pub(crate) async fn copy(view: &Arc<View>, member: &mut impl Lender) -> Result<b
     }
 }
 
-/// Asks each of the `others` once for each key and stint, since a recovery changes both. It never ends.
+/// Asks each of the `others` once for each key and stint, since a recovery changes both, and again from time to time. It never ends.
 pub(crate) async fn keep(node: &Recovery, others: &BTreeMap<NodeId, Member>) {
     let follow = async |(id, member): (&NodeId, &Member)| {
-        let mut answered = None;
+        let mut answered: Option<(_, Instant)> = None;
         loop {
             sleep(LOOK_EVERY).await;
-            if let Some(view) = node.outlet.view().filter(|view| answered != Some(view.era())) {
+            let is_due = |view: &Arc<View>| {
+                answered.is_none_or(|(era, at)| era != view.era() || at.elapsed() > ASK_AGAIN)
+            };
+            if let Some(view) = node.outlet.view().filter(is_due) {
                 match copy(&view, &mut node.dialer.peer(*id, member, Service::Gaps)).await {
-                    Ok(has_answered) => answered = has_answered.then(|| view.era()),
+                    Ok(has_answered) => answered = has_answered.then(|| (view.era(), Instant::now())),
                     Err(error) => tracing::warn!("cannot copy from exchange-{id}: {error:#}"),
                 }
             }

@@ -63,7 +63,7 @@ pub(crate) async fn answer(shared: &Shared, question: Question) -> Result<Answer
         }
         Question::File(id) => own_holding(outlet, FileId::from_bytes(&id)?).await.map(Answer::File),
         Question::Issues => Ok(Answer::Issues(outlet.server.issues())),
-        Question::Brink(held) => brinks::next_lacked(outlet, held).await.map(Answer::Brink),
+        Question::Brink(wanted) => brinks::lend(outlet, wanted).await.map(Answer::Brink),
         Question::Outages => {
             Ok(Answer::Outages(outlet.view().context("starting")?.archive().outages().into()))
         }

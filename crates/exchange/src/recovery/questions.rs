@@ -16,6 +16,6 @@ pub(crate) enum Question {
     Room,
     /// Answered by when each relay's newest credentials were issued.
     Issues,
-    /// Answered by the contents of a brink that the asker lacks, if there is one.
-    Brink(crate::recovery::brinks::Held),
+    /// Answered by the contents of what is wanted, if there are any.
+    Brink(crate::recovery::brinks::Wanted),
 }

@@ -26,15 +26,24 @@ const WANTED_FOR: Nanos = 10 * SECOND;
 const PATIENCE: Nanos = 2 * SECOND;
 /// The pause before a brink that could not be had is tried again.
 const RETRY: Nanos = 10 * SECOND;
+/// So many heads fit in a request.
+const HEADS_AT_ONCE: usize = 24;
 
 pub(crate) struct Brinks(Mutex<State>);
 
 struct State {
     /// Each source's last answer, and when it was asked.
-    answers: Vec<(Nanos, Vec<Vouch>)>,
+    answers: Vec<(Nanos, Answer)>,
     brinks: HashMap<Head, Brink>,
     /// When the first and the last of a run of queries have needed one.
     wanted: [Nanos; 2],
+}
+
+#[derive(Clone, Default)]
+struct Answer {
+    /// The heads before the archive's own gaps at that time.
+    brought: Vec<Head>,
+    vouches: Vec<Vouch>,
 }
 
 enum Brink {
@@ -54,12 +63,14 @@ impl State {
 
 impl Brinks {
     pub fn new(sources: usize) -> Self {
-        let answers = vec![(-NEVER, Vec::new()); sources];
+        let answers = vec![(-NEVER, Answer::default()); sources];
         Self(Mutex::new(State { answers, brinks: HashMap::new(), wanted: [-NEVER; 2] }))
     }
 
     /// A view that has the epoch `due` and does not need the file that is `gone`, or else what to expect of one.
     pub fn view(&self, present: &View, due: Epoch, gone: FileId) -> Result<View, Prospect> {
+        let is_between = |head: &Head| (due..Epoch((gone.page + 1) * PAGE_EPOCHS - 1)).contains(&head.epoch);
+        let own = Vec::from_iter(present.heads_before_gaps().into_iter().filter(is_between));
         let state = &mut *self.0.lock();
         state.wanted = [if state.is_wanted() { state.wanted[0] } else { now() }, now()];
         let State { answers, brinks, wanted } = state;
@@ -67,12 +78,13 @@ impl Brinks {
         let awaited = if is_patient { Prospect::Coming } else { Prospect::Late };
         let heard = Vec::from_iter(answers.iter().filter(|(at, _)| now() < at + PATIENCE).map(|(_, it)| it));
         let may_serve = |Vouch { head, .. }: &&Vouch| {
-            (due..Epoch((gone.page + 1) * PAGE_EPOCHS - 1)).contains(&head.epoch)
-                && !matches!(brinks.get(head), Some(Brink::Failed(at)) if now() < at + RETRY)
+            is_between(head) && !matches!(brinks.get(head), Some(Brink::Failed(at)) if now() < at + RETRY)
         };
-        let vouches = heard.iter().copied().flatten().filter(may_serve);
+        let vouches = heard.iter().flat_map(|it| &it.vouches).filter(may_serve);
         let Some(vouch) = vouches.min_by_key(|it| (it.head.epoch, Reverse(it.signed.epoch))) else {
-            let is_settled = heard.len() == answers.len() || !is_patient && !heard.is_empty();
+            // An answer from before a gap opened says nothing of it.
+            let asked = heard.iter().filter(|it| own.iter().all(|head| it.brought.contains(head))).count();
+            let is_settled = asked == answers.len() || !is_patient && asked > 0;
             return Err(if is_settled { Prospect::Gone } else { awaited });
         };
         match brinks.entry(vouch.head).or_insert(Brink::Wanted) {
@@ -91,9 +103,9 @@ impl Brinks {
                 let asked_at = now();
                 if let Some(view) = node.view().filter(|_| source.is_linked())
                     && (answered != Some(view.era()) || self.0.lock().is_wanted())
-                    && let Some(vouches) = ask(&node, source, &view).await
+                    && let Some(answer) = ask(&node, source, &view).await
                 {
-                    (self.0.lock().answers[index], answered) = ((asked_at, vouches), Some(view.era()));
+                    (self.0.lock().answers[index], answered) = ((asked_at, answer), Some(view.era()));
                 }
                 sleep_until(asked_at + ASK_EVERY).await;
             }
@@ -113,7 +125,7 @@ impl Brinks {
     async fn seek(&self, node: &Node, sources: &[Source], view: &Arc<View>) {
         let due = {
             let State { answers, brinks, .. } = &*self.0.lock();
-            let mut heads = answers.iter().flat_map(|(_, vouches)| vouches).map(|vouch| vouch.head);
+            let mut heads = answers.iter().flat_map(|(_, it)| &it.vouches).map(|vouch| vouch.head);
             heads.find_map(|head| match brinks.get(&head) {
                 None => Some((head, false)),
                 Some(brink) => matches!(brink, Brink::Wanted).then_some((head, true)),
@@ -129,13 +141,18 @@ impl Brinks {
     }
 }
 
-/// A source's vouches, if it answers for the history of `view`.
-async fn ask(node: &Node, source: &Source, view: &View) -> Option<Vec<Vouch>> {
-    match source.call(node, &Request::Vouches).await {
-        Ok(Reply::Vouches(vouches)) if vouches.iter().all(|vouch| view.confirms(vouch)) => Some(vouches),
-        Err(CallError::Refused(Refusal::Version)) => Some(Vec::new()),
-        _ => None,
+/// A source's vouches, if it answers for the history of `view`. It may have deleted the heads before that view's gaps.
+async fn ask(node: &Node, source: &Source, view: &Arc<View>) -> Option<Answer> {
+    let (own, mut vouches) = (view.clone(), Vec::new());
+    let brought = spawn_blocking(move || own.heads_before_gaps()).await.ok()?;
+    for some in brought.chunks(HEADS_AT_ONCE).chain(brought.is_empty().then_some(&[][..])) {
+        match source.call(node, &Request::Vouches(some.into())).await {
+            Ok(Reply::Vouches(more)) if more.iter().all(|vouch| view.confirms(vouch)) => vouches.extend(more),
+            Err(CallError::Refused(Refusal::Version)) => break,
+            _ => return None,
+        }
     }
+    Some(Answer { brought, vouches })
 }
 
 /// Whether a query that starts now would take it.

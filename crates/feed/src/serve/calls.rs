@@ -152,11 +152,14 @@ pub(super) async fn serve(
                 let signer = node.signer.lock().clone().filter(|_| caller.is_own());
                 _ = call.give(Bulk::File, move |view| edge(view, run, &signer.ok_or(Lack::Missing)?)).await?
             }
-            Request::Vouches => {
+            Request::Vouches(brought) => {
                 let (signer, is_member) = (node.signer.lock().clone(), node.is_member());
                 let is_owed = is_member && caller.is_own();
                 let read = move |view: &View| match is_owed {
-                    true => signer.and_then(|it| view.vouches(&it)).map(Reply::Vouches).ok_or(Lack::Busy),
+                    true => signer
+                        .and_then(|it| view.vouches(&it, &brought))
+                        .map(Reply::Vouches)
+                        .ok_or(Lack::Busy),
                     false => Ok(Reply::Vouches(Vec::new())),
                 };
                 _ = call.give(Bulk::Epoch, read).await?

@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use tickproof_core::codec::{Encoded, Malformed, Put, Reader};
 use tickproof_core::{
-    Delegation, Digest, Epoch, Keyring, PublicKey, Rejection, SignedHead, SignedNode, TimeProof, Vouch,
+    Delegation, Digest, Epoch, Head, Keyring, PublicKey, Rejection, SignedHead, SignedNode, TimeProof, Vouch,
 };
 use tickproof_forest::{FileId, SignedEpoch};
 use tickproof_protocol::RelayList;
@@ -113,7 +113,7 @@ type Key = [u8; 32];
 type Addresses = [String; 2];
 type Newest = (Delegation, SignedHead);
 
-encoded!(Delegation, Digest, Epoch, FileId, RelayList, SignedHead, SignedNode, TimeProof, Vouch);
+encoded!(Delegation, Digest, Epoch, FileId, Head, RelayList, SignedHead, SignedNode, TimeProof, Vouch);
 fields!(KeyedHead: 0, 1);
 fields!(PublicKey: 0);
 fields!(Range<Epoch>: start, end);

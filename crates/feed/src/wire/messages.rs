@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use tickproof_core::codec::Malformed;
-use tickproof_core::{Delegation, Digest, Epoch, Nonce, TimeProof, Vouch};
+use tickproof_core::{Delegation, Digest, Epoch, Head, Nonce, TimeProof, Vouch};
 use tickproof_forest::FileId;
 use tickproof_protocol::RelayList;
 
@@ -76,8 +76,8 @@ pub enum Request {
     Kept,
     /// Calls for what a relay holds before this page, signed together with this challenge.
     Holdings(u64, Digest),
-    /// Calls on a member for its word on each head that comes before a gap.
-    Vouches,
+    /// Calls on a member for its word on each head that comes before a gap: in its own files, or one of these in the caller's.
+    Vouches(Vec<Head>),
     /// Calls for the brink that ends with this epoch.
     Brink(Epoch),
 }
@@ -232,7 +232,7 @@ variants!(Request: 0 Hello(hello), 1 Answer(answer), 2 Receipt(receipt), 3 Follo
     5 Nonces(roots), 6 Relays(list), 7 Checkpoint, 8 File(id), 9 Report, 10 Epochs(range),
     11 Revocations(revocations), 12 Upstreams, 13 FinalReport, 14 Lineup(lineup), 20 Archive, 22 Edge(run),
     26 Holds(head), 40 Synced(synced), 41 Stored(epoch), 43 Testify(challenge), 50 Kept, 51 Holdings(end, challenge),
-    60 Vouches, 61 Brink(last));
+    60 Vouches(brought), 61 Brink(last));
 variants!(Reply: 0 Refused(refusal), 1 Challenge(challenge), 2 Welcome(welcome), 3 Beat(beat), 4 Sent(label),
     5 Epoch(label, packed), 6 Time(time), 7 NoSlot, 8 Data(packed), 9 Lacking(lack), 10 Report(report), 11 Part(packed),
     12 Revocations(revocations), 13 Upstreams(addresses), 14 Lineup(lineup), 20 Archive(state), 22 Edge(edge),

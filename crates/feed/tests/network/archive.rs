@@ -10,7 +10,7 @@ use tempfile::TempDir;
 use tickproof_core::Epoch;
 use tickproof_feed::wire::unpack;
 use tickproof_feed::{Holder, Limits, Prospect, Visit, inspect, inspect_archive};
-use tickproof_forest::{Archive, FileId, Kind, PAGE_EPOCHS, Retention};
+use tickproof_forest::{Archive, FileId, Kept, Kind, PAGE_EPOCHS, Retention};
 
 use crate::rig::{Exchange, Market, Relay, Synced, eventually, listener};
 
@@ -282,23 +282,27 @@ fn after_a_restart_it_shows_no_head_whose_epochs_have_not_fitted() {
 }
 
 #[test]
-#[should_panic(expected = "nobody vouches for it")]
-fn known_issue_it_proves_the_time_before_a_gap_that_the_members_have_deleted() {
+fn it_proves_the_time_before_a_gap_that_the_members_have_deleted() {
     let exchange =
         Exchange::new(1, Limits::EXCHANGE, Market { retention: SHORT, ..Market::SMALL }, Vec::new());
+    exchange.view().archive().keep(&exchange.view(), Kept { page: 12, owed: u64::MAX });
     let relay = certified(&exchange, TempDir::new().unwrap());
     for _ in 0..12 {
         exchange.advance(PAGE_EPOCHS);
         relay.passes(&exchange, 0);
     }
     let (view, gap) = (relay.view(), [Kind::Page, Kind::Trades].map(|kind| FileId { kind, page: 3 }));
-    gap.iter().for_each(|id| damage(view.archive(), *id));
-    let mut outcome = Err(Prospect::Coming);
-    eventually("it knows", || {
-        outcome = relay.follower.before_gap(&view, Epoch(20), gap[0]).map(drop);
-        matches!(outcome, Ok(()) | Err(Prospect::Gone))
+    eventually("the member has deleted that head", || {
+        exchange.view().epoch(Epoch(3 * PAGE_EPOCHS - 1)).is_err()
     });
-    outcome.expect("nobody vouches for it");
+    let end = || relay.follower.before_gap(&view, Epoch(20), gap[0]).map(|view| view.end().0);
+    eventually("the member has answered", || end() == Err(Prospect::Gone));
+    gap.iter().for_each(|id| damage(view.archive(), *id));
+    eventually("it has the view before the gap", || {
+        let end = end();
+        assert_ne!(end, Err(Prospect::Gone), "it goes by an answer from before the gap");
+        end == Ok(3 * PAGE_EPOCHS)
+    });
 }
 
 #[test]

@@ -52,6 +52,7 @@ pub struct Archive {
     /// The kernel tells only one of two syncs of a failure, so each is noted before the next begins.
     syncing: Mutex<()>,
     pub(super) storing_lineage: Mutex<()>,
+    pub(super) noted: Mutex<super::old_heads::Noted>,
     /// How many cuts the shelf has.
     pub(crate) cuts: AtomicUsize,
     pub(super) heads: Mutex<Heads>,
@@ -91,6 +92,7 @@ impl Archive {
             expiry: Mutex::default(),
             syncing: Mutex::default(),
             storing_lineage: Mutex::default(),
+            noted: Mutex::default(),
             cuts: AtomicUsize::new(0),
             heads: Mutex::default(),
             imported: Mutex::default(),

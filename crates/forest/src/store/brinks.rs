@@ -70,17 +70,23 @@ impl View {
         if view.front() == Some(front) { Ok(view) } else { Err(Rejection::WrongRoot.into()) }
     }
 
-    /// A member's word for the head of each brink of this view's history, and for the last head before each gap in its files.
-    /// Only the key of its newest head can give that.
-    pub fn vouches(&self, signer: &Signer) -> Option<Vec<Vouch>> {
-        let (newest, stint) = self.front().filter(|(it, _)| it.serial == signer.delegation().serial)?;
+    /// The last head before each gap in its files.
+    pub fn heads_before_gaps(&self) -> Vec<Head> {
         let missing = self.archive.missing_runs(self);
         let before_gap = missing.iter().filter(|run| run.start.kind == Kind::Page).filter_map(|run| {
             let trades = Kind::Trades.run(run.start.page.checked_sub(1)?..run.start.page).start;
             let page = missing.get(&trades).unwrap_or(run).start.page;
             Some(self.epoch(Epoch((page * PAGE_EPOCHS).checked_sub(1)?)).ok()?.head.head)
         });
-        let heads = self.archive.brinks(self).into_iter().chain(before_gap);
+        before_gap.collect()
+    }
+
+    /// A member's word for the head of each brink of this view's history, for the last head before each gap in its files, and
+    /// for each head that the archive has `brought` and that it knows for its own. Only the key of its newest head can give that.
+    pub fn vouches(&self, signer: &Signer, brought: &[Head]) -> Option<Vec<Vouch>> {
+        let (newest, stint) = self.front().filter(|(it, _)| it.serial == signer.delegation().serial)?;
+        let known = brought.iter().copied().filter(|head| self.knows(head));
+        let heads = self.archive.brinks(self).into_iter().chain(self.heads_before_gaps()).chain(known);
         let heads = BTreeMap::from_iter(heads.filter(|it| it.format == Format::Two).map(|it| (it.epoch, it)));
         Some(
             heads

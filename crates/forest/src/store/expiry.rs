@@ -268,6 +268,11 @@ impl Archive {
     }
 
     fn delete_expired(&self) {
+        while !self.note_old_heads() {
+            if !self.is_short() {
+                return;
+            }
+        }
         let mut shelf = self.shelf.lock();
         let (expired, oldest) = (shelf.expire(), [Kind::Page, Kind::Trades].map(|kind| shelf.oldest(kind)));
         drop(shelf);

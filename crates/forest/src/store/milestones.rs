@@ -1,4 +1,4 @@
-//! *Milestones* are old checkpoints, one for each pack of pages, from which a lost page's file can be made again.
+//! *Milestones* are old checkpoints, one for each pack of pages and one after each gap, from which a lost page's file can be made again.
 //!
 //! A page's file holds the nodes that lead down to many earlier pages, so its loss would hide those too. The trades that
 //! follow a milestone rebuild it.
@@ -29,12 +29,15 @@ impl Archive {
         self.shelf.lock().keeps_milestones = true;
     }
 
-    /// Stores a checkpoint as the milestone of its pack, if that is wanted and has none.
+    /// Stores a checkpoint as the milestone of its pack, if that is wanted and has none from which its trades lead there.
     pub(super) fn offer_milestone(&self, checkpoint: &Checkpoint) -> io::Result<()> {
         let page = checkpoint.epoch().next().0 / PAGE_EPOCHS;
         let is_due = {
             let shelf = self.shelf.lock();
-            shelf.keeps_milestones && shelf.milestones.range(page - page % PACK_PAGES..=page).next().is_none()
+            let last = shelf.milestones.range(page - page % PACK_PAGES..=page).next_back();
+            let has_gap =
+                |last: &u64| (*last..page).any(|page| !shelf.has(FileId { kind: Kind::Trades, page }));
+            shelf.keeps_milestones && last.is_none_or(has_gap)
         };
         if is_due {
             self.write_whole(&name(page), checkpoint.pieces())?;

@@ -11,6 +11,7 @@ mod lineage;
 mod loaded;
 mod location;
 mod milestones;
+mod old_heads;
 mod old_notices;
 mod pack;
 mod page_file;

@@ -98,6 +98,7 @@ pub(super) struct Shelf {
     pub milestones: BTreeSet<u64>,
     pub keeps_milestones: bool,
     pub brinks: super::brinks::Brinks,
+    pub old_heads: super::old_heads::OldHeads,
     pub retention: Retention,
     /// How many pages the feed has finished.
     pub pages: u64,
@@ -136,6 +137,8 @@ impl Shelf {
                 shelf.milestones.insert(page);
             } else if let Some(last) = super::brinks::epoch_of(&name) {
                 shelf.brinks.insert(last, None);
+            } else if let Some(page) = super::old_heads::page_of(&name) {
+                shelf.old_heads.insert(page, None);
             } else if name.starts_with(".tmp") && name.ends_with(".tmp") {
                 fs::remove_file(entry.path())?;
             }

@@ -27,7 +27,7 @@ fn recovered() -> (World, View, Vouch) {
     let present = world.views.last().unwrap();
     present.archive().keep_brink(&world.views[BRINK as usize]).unwrap();
     lose(present, BRINK / PAGE_EPOCHS..8);
-    let vouches = present.vouches(&signer(&world.feed, 1024, Epoch(RECOVERY), Epoch::MAX)).unwrap();
+    let vouches = present.vouches(&signer(&world.feed, 1024, Epoch(RECOVERY), Epoch::MAX), &[]).unwrap();
     assert!(vouches.iter().map(|it| it.head.epoch.0).eq([5 * PAGE_EPOCHS - 1, BRINK]));
     let brink = present.at_brink(&present.archive().export_brink(Epoch(BRINK)).unwrap()).unwrap();
     (world, brink, vouches[1])
@@ -44,7 +44,7 @@ fn keyring(world: &World) -> Keyring {
 fn every_kind_of_query_is_exact_up_to_the_brink() {
     let (world, brink, vouch) = recovered();
     let present = world.views.last().unwrap();
-    let replayed = present.vouches(&signer(&world.feed, 1024, Epoch(RECOVERY), Epoch::MAX)).unwrap()[0];
+    let replayed = present.vouches(&signer(&world.feed, 1024, Epoch(RECOVERY), Epoch::MAX), &[]).unwrap()[0];
     let page_end = present.archive().replay_to(present, &replayed.head).unwrap();
     for (old, budget) in [(brink.under(vouch, present), 500), (page_end.under(replayed, present), usize::MAX)]
     {
@@ -128,7 +128,7 @@ fn a_reader_that_resumes_before_the_gap_crosses_two_stints_untold_and_takes_no_o
     brink.archive().keep_brink(&brink).unwrap();
     let old_view = |exchange: &Exchange| {
         let present = exchange.views.last().unwrap();
-        brink.under(present.vouches(&exchange.signer).unwrap()[0], present)
+        brink.under(present.vouches(&exchange.signer, &[]).unwrap()[0], present)
     };
     for _ in 0..3 {
         exchange.resumed = Some(Epoch(exchange.views.len() as u64 + 2));
