@@ -174,7 +174,9 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | [audience-runs](audience-runs.md) | The new delivery and shared proofs against 0.3.0, on real processes |
 | [cheaper-swarm](cheaper-swarm.md) | A swarm at 0.6 of the CPU, against an aim of a third |
 | [simulator-costs](simulator-costs.md) | The simulator collapses where real relays do |
-| [crowd-tests](crowd-tests.md) | Named bottlenecks, several seeds, and listed misses |
+| [crowd-tests](crowd-tests.md) | Named bottlenecks, several seeds, and listed misses. Its rule of the worst seed is superseded |
+| [judging-distributions](judging-distributions.md) | The sweep plays more seeds while in doubt, and what quotes and lingering cost in it |
+| [smaller-subscriber](smaller-subscriber.md) | Types for transport and search, and the rules that were tried against the listed misses |
 | [delivery-targets](delivery-targets.md) | How the rules of 0.3.0 fare against each target, in simulation |
 | [test-tiers](test-tiers.md) | A quick and a long tier of tests |
 | **Designs since replaced** | |
