@@ -87,7 +87,8 @@ impl Crowd {
                 crowd.demand = usage;
             }
             if step == setup.steps.div_ceil(2) {
-                (0..setup.relays).for_each(|relay| crowd.world.conduct(relay).has_slow_clock = false);
+                (0..setup.relays)
+                    .for_each(|relay| crowd.world.conduct(relay).has_slow_clock = !setup.lingers);
             }
             crowd.limit(setup.load * step as f64 / setup.steps as f64);
             if setup.is_even {

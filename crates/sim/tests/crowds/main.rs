@@ -3,6 +3,7 @@
 //! `quick` runs by default. The other cases are the sweep, which `--ignored` runs. See `docs/simulation.md`.
 
 mod audience;
+mod known_issues;
 mod loss;
 mod luck;
 mod misses;

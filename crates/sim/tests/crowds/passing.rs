@@ -12,7 +12,14 @@ use tickproof_sim::{Activity, World, ms};
 use crate::runs::{each, judge, judge_with, on, on_links_for_the_directory};
 
 const USUAL: Setup = Setup::USUAL;
-const HALF: Setup = Setup { subscribers: 900, ..USUAL };
+pub const HALF: Setup = Setup { subscribers: 900, ..USUAL };
+pub const BEFORE_JOINERS: Setup = Setup { load: 0.25, ..HALF };
+
+/// A run on each kind of link. Nothing lingers behind the short queue, since that is a known issue.
+fn but_for_known_issues(base: Setup) -> Vec<Setup> {
+    let runs = each(base, [Packets, ShortQueue, Bytes, Policer]);
+    on_links_for_the_directory(&runs.map(|it| Setup { lingers: it.bottleneck != ShortQueue, ..it }))
+}
 
 fn after_a_cut(crowd: &Crowd) -> u64 {
     if crowd.setup.transport == Datagram { 4500 } else { 6000 }
@@ -31,8 +38,11 @@ fn is_far_datagram_or_mixed_stream(crowd: &Crowd) -> bool {
 #[test]
 #[ignore = "sweep"]
 fn undisturbed_results_wait_little() {
-    judge(&each(USUAL, [Processor, Packets, ShortQueue, Bytes]), |crowd, score| {
-        let most_ms = if crowd.setup.paths == Far { 150 } else { 250 };
+    let runs = [false, true]
+        .map(|lingers| each(Setup { lingers, ..USUAL }, [Processor, Packets, ShortQueue, Bytes]));
+    judge(runs.as_flattened(), |crowd, score| {
+        // A result that lingers waits for one more epoch.
+        let most_ms = if crowd.setup.paths == Far { 150 } else { 250 } + 100 * u64::from(crowd.setup.lingers);
         score.within("wait p99", quantile(&crowd.waits(5000).all, 0.99), most_ms);
     });
 }
@@ -95,7 +105,7 @@ fn one_way_is_cut_for_a_second() {
 #[test]
 #[ignore = "sweep"]
 fn one_way_is_cut_for_half_a_minute() {
-    judge(&on_links_for_the_directory(&each(HALF, [Packets, ShortQueue, Bytes, Policer])), |crowd, score| {
+    judge(&but_for_known_issues(HALF), |crowd, score| {
         let ways = if is_far_datagram_or_mixed_stream(crowd) { Ways::Up } else { Ways::Down };
         passing::cut(crowd, 30_000, ways).score(score, 15_000);
     });
@@ -202,20 +212,16 @@ fn a_relay_that_returns_empty_takes_its_share_again() {
     });
 }
 
+pub fn join(crowd: &mut Crowd, score: &mut Score) {
+    let everyone = 0..crowd.join(HALF.subscribers, 2000).end;
+    let aftermath = aftermath(crowd, everyone);
+    Aftermath { refused: crowd.refused(crowd.settled()), ..aftermath }.score(score, 3000);
+}
+
 #[test]
 #[ignore = "sweep"]
 fn a_crowd_joins_within_two_seconds() {
-    judge(
-        &on_links_for_the_directory(&each(
-            Setup { load: 0.25, ..HALF },
-            [Packets, ShortQueue, Bytes, Policer],
-        )),
-        |crowd, score| {
-            let everyone = 0..crowd.join(HALF.subscribers, 2000).end;
-            let aftermath = aftermath(crowd, everyone);
-            Aftermath { refused: crowd.refused(crowd.settled()), ..aftermath }.score(score, 3000);
-        },
-    );
+    judge(&but_for_known_issues(BEFORE_JOINERS), join);
 }
 
 #[test]

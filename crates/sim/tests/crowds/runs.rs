@@ -21,7 +21,7 @@ const MOST_PACKETS: f64 = 2.5;
 const MOST_BURST: f64 = 8.0;
 
 /// The share of its bytes that an undisturbed crowd takes with quotes.
-const QUOTED_BYTES: f64 = 0.54;
+pub const QUOTED_BYTES: f64 = 0.54;
 
 /// A case whose traffic is not that of the standard mix takes these figures itself, with limits that suit it.
 pub const PACKETS: &str = "packets each in the busiest second";
@@ -110,13 +110,15 @@ pub fn judge_with<V: Copy + Debug + Sync>(
 }
 
 fn name(setup: &Setup, variant: &impl Debug) -> String {
-    let Setup { paths, transport, bottleneck, relays, seed, has_quotes, .. } = setup;
+    let Setup { paths, transport, bottleneck, relays, seed, has_quotes, lingers, .. } = setup;
+    let lingering = if *lingers { "" } else { " without lingering" };
     let quotes = if *has_quotes { "" } else { " without quotes" };
     let seeds = if *seed > 0 { format!(" from seed {seed}") } else { String::new() };
-    format!("{paths:?} {transport:?} {bottleneck:?} x{relays}{quotes}{seeds} {variant:?}").replace(" ()", "")
+    format!("{paths:?} {transport:?} {bottleneck:?} x{relays}{quotes}{lingering}{seeds} {variant:?}")
+        .replace(" ()", "")
 }
 
-fn bound_packets(crowd: &Crowd, score: &mut Score) {
+pub fn bound_packets(crowd: &Crowd, score: &mut Score) {
     let users = || crowd.world.users.iter();
     if score.get(PACKETS).is_none() {
         let present = users().filter(|user| user.queries.iter().any(|query| query.until.is_none())).count();
