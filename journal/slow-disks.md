@@ -63,3 +63,6 @@ a test ended close to its checks, which come once a second. The test failed on a
 | Anything is committed and not applied | 70 of 96, each by a hand-over |
 | It also applies nothing for 250 ms more | 4 of 240, and by a hand-over in the two that were traced. Probably its own disk had stopped one entry before the others |
 | **All that it proposed is committed, and it then applies nothing for 250 ms** | 0 of 300 |
+
+That rule has since given way to the one for a leader that alone is slow, which can still move the lead after such a pause. On three cores of a host with a load of about 75, the test passed in 15 of 15 runs by itself, and in 11 of 30 with three at a time.
+Each of those failures was a hand-over for `signing`, with the disks working again and the leader's timers taking 60 to 130 ms for 50. Probably the leader, whose one thread also serves the publishers, works the backlog off later than its followers. That was not traced, and nothing was changed.
