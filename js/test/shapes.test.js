@@ -122,3 +122,16 @@ test("every shape resumes exactly, and its recording proves that", async () => {
     else assert.deepEqual((await proving).map(countIn), resultsOf(events).map(countIn), query);
   }
 });
+
+test("a list that stays connected counts new trades by quotes", async (t) => {
+  const client = await Client.open(cluster.feed, SHAPES.slice(-1), { signal: t.signal });
+  /** @type {number[]} */
+  const counts = [];
+  /** @type {(isDone: () => boolean) => Promise<unknown>} */
+  const follow = (isDone) =>
+    takeUntil(client, (it) => it.event === "result" && counts.push(countIn(it)) > 0 && isDone());
+  await follow(() => counts.length === 3);
+  await publish(5);
+  await follow(() => counts.at(-1) !== counts[0] && counts.at(-1) === counts.at(-2));
+  assert.equal(counts.at(-1), (counts[0] ?? 0) + 5);
+});

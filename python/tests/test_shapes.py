@@ -175,7 +175,7 @@ def test_every_shape_turns_stale_in_an_outage(tmp_path: Path, stack: ExitStack) 
     def taken(network: Network) -> Iterator[Json]:
         client = stack.enter_context(tickproof.Client(network.feed, *queries))
         while event := client.get(120):
-            fields = {name: getattr(event, name, None) for name in ("query", "fresh")}
+            fields = {name: getattr(event, name, None) for name in ("query", "fresh", "rows")}
             yield {"event": type(event).__name__.lower(), **fields}
 
     with Network.up(tmp_path, "--relays", "1") as network:
@@ -184,6 +184,10 @@ def test_every_shape_turns_stale_in_an_outage(tmp_path: Path, stack: ExitStack) 
         clients += [(stream(url, Reader(query, by_after, tmp_path)), range(1)) for query in queries]
         with ThreadPoolExecutor(len(clients)) as pool:
             list(pool.map(partial(take_until, lambda it: bool(it.get("fresh"))), clients))
+        # The last shape is a list, which quotes prove to a client that stays connected.
+        network.publish_many("TIN", 2)
+        for events, numbers in (*clients[:2], clients[-1]):
+            take_until(lambda it: bool(it.get("rows")) and count_in(it) == 2, (events, numbers[-1:]))
     for client in clients:
         take_until(lambda event: event.get("event") == "stale", client)
 

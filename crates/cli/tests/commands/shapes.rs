@@ -5,7 +5,8 @@ use std::fs;
 use futures_util::future::join_all;
 use jiff::{Timestamp, ToSpan};
 use serde_json::Value;
-use tickproof_client::{Client, Cursor, Epoch, Event, FeedFile, Start, load_feed, write_event_json};
+use tickproof_client::{Client, Cursor, Epoch, Event, FeedFile, Options, Start, load_feed, write_event_json};
+use tickproof_core::evidence::{Bundle, Claim, Method};
 use tickproof_disk::copy_folder;
 
 use crate::rollbacks::{restart, roll_back};
@@ -103,4 +104,24 @@ fn every_shape_resumes_exactly_through_outages_a_bust_and_a_rewrite() {
 
     restart(&network, roll_back);
     check(&[kept, publish(&network, 4)].concat(), 1);
+
+    // The last shape is a list, which quotes prove to a client that stays connected.
+    let _runtime = runtime.enter();
+    let mut client = Client::with(Options { record: true, ..Options::new(&file) });
+    client.subscribe(shapes.lines().last().unwrap()).unwrap();
+    let (mut counts, mut is_quoted) = (Vec::new(), false);
+    while !(is_quoted && counts.ends_with(&[12, 12])) {
+        let (event, mut text) = (runtime.block_on(client.next()).unwrap(), Vec::new());
+        write_event_json(&mut text, &event, None);
+        let result: Value = serde_json::from_slice(&text).unwrap();
+        counts.extend(result["rows"][0]["count"].as_u64());
+        assert!(counts.iter().all(|count| (7..=12).contains(count)) && counts.len() < 60, "{counts:?}");
+        let recorded = client.take_recording();
+        is_quoted = Bundle::new(&recorded)
+            .flatten()
+            .any(|claim| matches!(claim, Claim::Update { update, .. } if update.method == Method::Quotes));
+        if counts.len() == 2 && matches!(event, Event::Result { .. }) {
+            publish(&network, 5);
+        }
+    }
 }
