@@ -1,4 +1,4 @@
-import { openSocket } from "#platform";
+import { mayAnswer, openSocket } from "#platform";
 
 /**
  * A browser's WebSocket cannot stop reading. Once this much waits for an application that takes no events, the
@@ -34,6 +34,7 @@ export interface End {
 export class Link {
   readonly #relay: string;
   readonly #onChange: () => void;
+  readonly #closed = new AbortController();
   #socket: WebSocket | undefined;
   #unsent: Uint8Array<ArrayBuffer>[] | undefined = [];
   #backlog: Uint8Array[] = [];
@@ -46,21 +47,22 @@ export class Link {
     this.#onChange = onChange;
   }
 
-  #open(first: Uint8Array): void {
+  async #open(url: string): Promise<void> {
     const onChange = this.#onChange;
     const end = (reason: string, status?: number) => {
       this.#end ??= { reason, status };
       this.close();
       onChange();
     };
+    const { signal } = this.#closed;
+    const isWorthTrying = await mayAnswer(url, signal);
+    if (signal.aborted) return;
+    if (!isWorthTrying) return end("the connection failed");
     try {
-      this.#socket = openSocket(urlOf(this.#relay, first), (status) =>
-        end(`it answered with status ${status}`, status),
-      );
+      this.#socket = openSocket(url, (status) => end(`it answered with status ${status}`, status));
     } catch (error) {
       // A malformed address, or a plain one from a secure page.
-      queueMicrotask(() => end(String(error)));
-      return;
+      return end(String(error));
     }
     this.#socket.binaryType = "arraybuffer";
     this.#socket.onopen = () => {
@@ -84,7 +86,7 @@ export class Link {
 
   /** Writes as soon as the connection is open. The first call opens it. */
   send(bytes: Uint8Array<ArrayBuffer>): void {
-    if (this.#unsent?.length === 0) this.#open(bytes);
+    if (this.#unsent?.length === 0) void this.#open(urlOf(this.#relay, bytes));
     if (this.#unsent) this.#unsent.push(bytes);
     else
       for (let at = 0; at < bytes.length; at += PIECE_BYTES)
@@ -102,6 +104,7 @@ export class Link {
   }
 
   close(): void {
+    this.#closed.abort();
     if (!this.#socket) return;
     this.#socket.onopen = this.#socket.onmessage = this.#socket.onclose = null;
     // Closing before the connection is open raises an error, which Node would throw if nobody listened.

@@ -24,7 +24,10 @@ const page = await browser.newPage();
 /** @type {string[]} */
 const problems = [];
 page.on("pageerror", (error) => problems.push(error.message));
-page.on("request", (sent) => sent.url().startsWith(url) || problems.push(sent.url()));
+page.on(
+  "request",
+  (sent) => sent.url().startsWith(url) || sent.url().includes("/?tickproof=") || problems.push(sent.url()),
+);
 
 /** @type {() => Promise<{ name: string, conduct: string }[]>} */
 const relays = async () => parse(await (await fetch(`${url}relays`)).text());

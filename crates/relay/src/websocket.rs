@@ -25,9 +25,10 @@ const READ_BYTES: usize = 256;
 const MAX_REASON_BYTES: usize = 123;
 
 /// All that any other request gets. A page from a relay could show anything, so a relay serves none.
+/// A page of any origin may see that it has come, which shows that the relay is up.
 const NO_PAGE: &[u8] =
     b"HTTP/1.1 426 Upgrade Required\r\nUpgrade: websocket\r\nSec-WebSocket-Version: 13\r\n\
-    Connection: Upgrade, close\r\nContent-Type: text/plain\r\n\r\n\
+    Connection: Upgrade, close\r\nContent-Type: text/plain\r\nCross-Origin-Resource-Policy: cross-origin\r\n\r\n\
     This is a tickproof relay. It speaks WebSocket and serves no pages.\n";
 
 /// The server's side of one connection, without I/O.

@@ -13,6 +13,9 @@ export { setImmediate as inNewTask } from "node:timers";
 /** Room for the longest frame, 64 MiB, and whatever a relay writes along with it. */
 const MAX_MESSAGE_BYTES = 80 << 20;
 
+/** Node delays no connection, so each is worth trying. */
+export const mayAnswer: (url: string, signal: AbortSignal) => Promise<boolean> = () => Promise.resolve(true);
+
 export function openSocket(url: string, onStatus: (status: number) => void): WebSocket {
   const closed = new AbortController();
   const createConnection = (

@@ -30,7 +30,7 @@ const FILES: [(&str, &str, &[u8]); 4] = [
 
 /// The page runs only its own code, reaches only this machine, and cannot be framed to steal a click.
 const POLICY: &str = "default-src 'none'; script-src 'self' 'wasm-unsafe-eval'; style-src 'self'; \
-    img-src data:; connect-src 'self' ws://127.0.0.1:*; frame-ancestors 'none'";
+    img-src data:; connect-src 'self' ws://127.0.0.1:* http://127.0.0.1:*; frame-ancestors 'none'";
 
 /// A port that the page is going to be served on.
 pub struct Page {
