@@ -18,7 +18,9 @@ pub use hyper::Request;
 
 pub use self::http::{Declined, Upgraded, upgrade, upgrade_request};
 pub use self::listen::{bind_tcp, bind_udp};
-pub use self::tcp::{Acking, TcpInfo, congestion, restart_bbr, set_congestion, suit_far_line};
+pub use self::tcp::{
+    Acking, TcpInfo, congestion, restart_bbr, set_congestion, set_resend_margin, suit_far_line,
+};
 
 /// How long an attempt runs before the next joins it: the least that RFC 8305 recommends, since callers give up
 /// on a peer within a few hundred milliseconds.

@@ -19,10 +19,14 @@ pub struct TcpInfo {
     pub round_trip: Duration,
     /// The shortest of the last five minutes.
     pub shortest_trip: Duration,
+    /// If a packet is unacknowledged, how long after it left it is sent again.
+    pub resend_after: Option<Duration>,
     /// The pace that congestion control has set.
     pub bytes_per_s: u64,
     /// What a full packet carries.
     pub segment_bytes: u32,
+    /// Packets of data sent so far. It wraps.
+    pub sent: u32,
     /// Packets sent again so far. It wraps.
     pub retransmitted: u32,
     /// What has been written, and waits for the path or the receiver.
@@ -45,8 +49,10 @@ impl TcpInfo {
         Self {
             round_trip: Duration::from_micros(info.tcpi_rtt.into()),
             shortest_trip: Duration::from_micros(info.tcpi_min_rtt.into()),
+            resend_after: (info.tcpi_unacked > 0).then(|| Duration::from_micros(info.tcpi_rto.into())),
             bytes_per_s: info.tcpi_pacing_rate,
             segment_bytes: info.tcpi_snd_mss,
+            sent: info.tcpi_data_segs_out,
             retransmitted: info.tcpi_total_retrans,
             unsent_bytes: info.tcpi_notsent_bytes,
         }
@@ -88,18 +94,30 @@ pub fn congestion(_: &impl Socket) -> String {
 /// system's congestion control, which then may take that loss for a full line.
 pub fn suit_far_line(socket: &TcpStream) -> bool {
     let _ = socket.set_nodelay(true);
+    set_resend_margin(socket, Duration::from_millis(25));
+    // What waits in the kernel can no longer be made to yield.
     #[cfg(target_os = "linux")]
-    #[allow(unsafe_code, reason = "no safe library sets TCP_RTO_MIN_US")]
-    {
-        const TCP_RTO_MIN_US: libc::c_int = 45;
-        let (fd, micros): (_, libc::c_int) = (std::os::fd::AsRawFd::as_raw_fd(socket), 25_000);
-        let (value, length) = ((&raw const micros).cast(), size_of_val(&micros) as libc::socklen_t);
-        // SAFETY: the kernel reads `length` bytes of `value`. One older than 6.15 refuses, and keeps its default.
-        unsafe { libc::setsockopt(fd, libc::IPPROTO_TCP, TCP_RTO_MIN_US, value, length) };
-        // What waits in the kernel can no longer be made to yield.
-        let _ = socket2::SockRef::from(socket).set_tcp_notsent_lowat(64 << 10);
-    }
+    let _ = socket2::SockRef::from(socket).set_tcp_notsent_lowat(64 << 10);
     set_congestion(socket, "bbr")
+}
+
+/// Sets the least time beyond a round trip after which TCP sends an unacknowledged packet again. False if the system keeps
+/// its own, as Linux before 6.15 keeps 200 ms.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code, reason = "no safe library sets TCP_RTO_MIN_US")]
+pub fn set_resend_margin(socket: &impl Socket, margin: Duration) -> bool {
+    const TCP_RTO_MIN_US: libc::c_int = 45;
+    let (fd, micros) = (std::os::fd::AsRawFd::as_raw_fd(&socket.as_fd()), margin.as_micros() as libc::c_int);
+    let (value, length) = ((&raw const micros).cast(), size_of_val(&micros) as libc::socklen_t);
+    // SAFETY: the kernel reads `length` bytes of `value`.
+    unsafe { libc::setsockopt(fd, libc::IPPROTO_TCP, TCP_RTO_MIN_US, value, length) == 0 }
+}
+
+/// Sets the least time beyond a round trip after which TCP sends an unacknowledged packet again. False if the system keeps
+/// its own.
+#[cfg(not(target_os = "linux"))]
+pub fn set_resend_margin(_: &impl Socket, _: Duration) -> bool {
+    false
 }
 
 /// Has a connection that uses BBR measure its path afresh. False if it uses something else.

@@ -1,6 +1,7 @@
 //! What a driver gives the relay's machine: evidence to send, and a way to send it.
 
 use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
 
 use tickproof_core::{Cursor, Epoch, Nonce, Refusal, Standing};
 use tickproof_protocol::{Entry, RelayList, Revision};
@@ -95,6 +96,10 @@ pub trait Place {
     fn most_heap_bytes(&self) -> usize;
 }
 
+/// Beyond a round trip, how long a driver should have TCP wait for an acknowledgement, which a subscriber's system may hold
+/// back for 40 ms. Where a round trip takes less than this, a ping finds a loss sooner, and TCP keeps its own 200 ms.
+pub const RESEND_MARGIN: Duration = Duration::from_millis(50);
+
 /// Where packets go.
 pub trait Wire {
     /// Sends datagrams that lie end to end. Each but the last is `segment_bytes` long.
@@ -119,6 +124,16 @@ pub trait Wire {
     /// Takes all of `bytes` for a stream. After a false, nothing more is written until
     /// [`Relay::handle_writable`](super::Relay::handle_writable).
     fn write(&mut self, stream: StreamId, bytes: &[u8]) -> bool;
+
+    /// Whether TCP will send a stream's unacknowledged packet again within two round trips of the first time.
+    fn resends_soon(&self, _stream: StreamId) -> bool {
+        false
+    }
+
+    /// Whether a stream's round trip is over [`RESEND_MARGIN`], and TCP has sent more than one of its packets in 100 again.
+    fn is_far_and_lossy(&self, _stream: StreamId) -> bool {
+        false
+    }
 
     /// Closes a stream, which the machine has forgotten.
     fn close(&mut self, stream: StreamId);

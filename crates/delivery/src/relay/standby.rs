@@ -89,6 +89,8 @@ impl<S: Source> Relay<S> {
             let lease = &mut self.leases[slot as usize];
             let is_next = matches!(lease.filing.queue(self.queues.end()), Some(Queue::Repairs | Queue::Live));
             match &mut lease.route {
+                // This pong would only show TCP a loss, and TCP would send it again in place of the lost packet.
+                _ if number == 0 && wire.resends_soon(stream) => {}
                 Route::Stream(route) if !is_next && !route.is_blocked && route.written == 0 => {
                     pong.encode(&mut frame);
                     route.is_blocked = !wire.write(stream, &frame);

@@ -8,6 +8,8 @@ use std::slice;
 
 use mio::net::TcpStream;
 use socket2::SockRef;
+use tickproof_delivery::relay::RESEND_MARGIN;
+use tickproof_dial::{TcpInfo, set_resend_margin};
 use tickproof_feed::Arrival;
 use tickproof_forest::fetch::fetch_all;
 use tickproof_protocol::PREAMBLE;
@@ -32,6 +34,7 @@ pub(crate) struct Connection {
     sent: usize,
     kind: Kind,
     bursts: Bursts,
+    is_far: bool,
 }
 
 enum Kind {
@@ -74,12 +77,17 @@ pub(crate) enum Received {
 
 impl Connection {
     pub fn new(socket: TcpStream) -> Self {
+        let is_far = TcpInfo::of(&socket).round_trip > RESEND_MARGIN;
+        if is_far {
+            set_resend_margin(&socket, RESEND_MARGIN);
+        }
         Self {
             socket,
             unsent: Vec::new(),
             sent: 0,
             kind: Kind::Unknown(Vec::new()),
             bursts: Bursts::default(),
+            is_far,
         }
     }
 
@@ -104,6 +112,19 @@ impl Connection {
     /// Whether the kernel has refused bytes that are still waiting.
     pub fn is_blocked(&self) -> bool {
         !self.unsent.is_empty()
+    }
+
+    /// See [`Wire::resends_soon`](tickproof_delivery::relay::Wire::resends_soon).
+    pub fn resends_soon(&self) -> bool {
+        let info = TcpInfo::of(&self.socket);
+        info.resend_after.is_some_and(|after| after < 2 * info.round_trip)
+    }
+
+    /// See [`Wire::is_far_and_lossy`](tickproof_delivery::relay::Wire::is_far_and_lossy).
+    pub fn is_far_and_lossy(&self) -> bool {
+        self.is_far
+            .then(|| TcpInfo::of(&self.socket))
+            .is_some_and(|info| info.retransmitted > info.sent / 100)
     }
 
     /// The memory that those bytes take.

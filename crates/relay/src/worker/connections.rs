@@ -170,6 +170,10 @@ impl Connections {
         self.entries.get(key).map(std::slice::from_ref).into_iter().for_each(fetch_all);
     }
 
+    pub fn get(&self, StreamId(key): StreamId) -> Option<&Connection> {
+        self.entries.get(key).map(|entry| &entry.connection)
+    }
+
     /// Says whether it takes more. Small writes wait for [`Self::flush`], so that may be one write too late.
     #[inline]
     pub fn write(&mut self, StreamId(key): StreamId, bytes: &[u8], sampler: &mut Sampler) -> bool {

@@ -249,6 +249,14 @@ impl Wire for Sockets {
         self.connections.write(stream, bytes, &mut self.sampler)
     }
 
+    fn resends_soon(&self, stream: StreamId) -> bool {
+        self.connections.get(stream).is_some_and(|it| it.resends_soon())
+    }
+
+    fn is_far_and_lossy(&self, stream: StreamId) -> bool {
+        self.connections.get(stream).is_some_and(|it| it.is_far_and_lossy())
+    }
+
     fn close(&mut self, stream: StreamId) {
         self.connections.close(stream);
     }

@@ -76,6 +76,8 @@ pub(super) struct Flow {
     round_trip: Duration,
     least_round_trip: Duration,
     variation: Duration,
+    /// The least that the timeout adds to the round trip.
+    pub margin: Duration,
     /// The window before the first of the timeouts in a row.
     prior: f64,
     timeouts: u32,
@@ -84,6 +86,7 @@ pub(super) struct Flow {
     /// Without timestamps, Linux learns nothing from a segment that it has sent again once.
     has_timestamps: bool,
     probed: bool,
+    resent: u64,
     quiet_since: Duration,
 }
 
@@ -109,11 +112,13 @@ impl Flow {
             round_trip,
             least_round_trip: Duration::MAX,
             variation: round_trip / 2,
+            margin: MIN_TIMEOUT,
             prior: 0.0,
             timeouts: 0,
             doublings: 0,
             has_timestamps,
             probed: false,
+            resent: 0,
             quiet_since: Duration::ZERO,
         }
     }
@@ -173,7 +178,7 @@ impl Flow {
         let lost =
             (self.lost > 0).then(|| self.segments.iter().position(|segment| segment.state == State::Lost));
         let place = if let Some(place) = lost.flatten() {
-            self.lost -= 1;
+            (self.lost, self.resent) = (self.lost - 1, self.resent + 1);
             let segment = &mut self.segments[place];
             (segment.state, segment.sent_at, segment.resent) = (State::InFlight, now, true);
             place
@@ -286,7 +291,15 @@ impl Flow {
     }
 
     fn timeout(&self) -> Duration {
-        (self.round_trip + MIN_TIMEOUT.max(4 * self.variation)) * (1 << self.doublings.min(MAX_DOUBLINGS))
+        (self.round_trip + self.margin.max(4 * self.variation)) * (1 << self.doublings.min(MAX_DOUBLINGS))
+    }
+
+    pub fn resends_soon(&self) -> bool {
+        !self.segments.is_empty() && self.timeout() < 2 * self.round_trip
+    }
+
+    pub fn is_far_and_lossy(&self) -> bool {
+        self.margin < MIN_TIMEOUT && self.resent > (self.first + self.resent) / 100
     }
 
     fn may_probe(&self) -> bool {

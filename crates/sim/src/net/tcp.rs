@@ -82,6 +82,23 @@ impl Net {
         id
     }
 
+    /// Has a relay's end wait only so long beyond a round trip for an acknowledgement, if a round trip takes longer.
+    pub(crate) fn shorten_margin(&mut self, id: ConnectionId, margin: Duration) {
+        if self.connections.get(&id).is_some_and(|it| self.round_trip(it.user, it.relay) > margin) {
+            self.connections.entry(id).and_modify(|it| it.flows[End::Relay as usize].margin = margin);
+        }
+    }
+
+    /// Whether a relay's end will send a packet again within two round trips.
+    pub(crate) fn resends_soon(&self, id: ConnectionId) -> bool {
+        self.connections.get(&id).is_some_and(|it| it.flows[End::Relay as usize].resends_soon())
+    }
+
+    /// Whether its margin is short, and it has sent over one packet in 100 again.
+    pub(crate) fn is_far_and_lossy(&self, id: ConnectionId) -> bool {
+        self.connections.get(&id).is_some_and(|it| it.flows[End::Relay as usize].is_far_and_lossy())
+    }
+
     /// Whether a browser opened it.
     pub(crate) fn is_browsers(&self, id: ConnectionId) -> bool {
         self.connections.get(&id).is_some_and(|connection| self.accesses[connection.user].is_browser)
@@ -161,7 +178,9 @@ impl Net {
         {
             data.bytes += FRAMING_BYTES;
         }
-        self.launch(user, relay, from.other(), Payload::Segment(id, segment));
+        if !self.happens(self.lines[relay].impairment.segment_loss) {
+            self.launch(user, relay, from.other(), Payload::Segment(id, segment));
+        }
     }
 
     /// Sends what the windows allow, and sets the timer.

@@ -68,6 +68,7 @@ impl Storm {
         match rng.random_range(0..32) {
             0..4 => {
                 line.impairment = Impairment {
+                    segment_loss: 0.0,
                     loss: rng.random_range(0.0..0.15),
                     request_loss: rng.random_range(0.0..0.15),
                     repeats: rng.random_range(0.0..0.5),

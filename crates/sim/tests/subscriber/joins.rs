@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tickproof_delivery::Choice;
+use tickproof_delivery::{Choice, Start};
 use tickproof_market::{Market, MarketSpec};
 use tickproof_sim::judge::{assert_well, quantile};
 use tickproof_sim::net::Paths;
@@ -59,23 +59,34 @@ fn a_relay_foresees_the_start_that_its_advice_on_spreading_gives() {
     assert!(firsts.iter().all(|first| first.wait() < ms(120)), "{firsts:?}");
 }
 
-/// Both relays answer at about the same time, and start a window that is longer than the feed in different epochs.
+/// The exchange halts, so that it answers several nonces at once. A query that was added meanwhile was not offered with the
+/// first. Its window is longer than the feed, so every start has a first update from epoch 0.
 #[test]
 fn a_relay_that_has_foreseen_another_start_is_not_blamed() {
     for (transport, _) in TRANSPORTS {
-        for held_ms in (200..700).step_by(50) {
-            let mut world = started(true, 2);
-            world.set_transport(transport);
-            (world.conduct(0).holds_nonces, world.conduct(0).spread) = (ms(held_ms), 10);
-            (0..2).for_each(|relay| delay(&mut world, relay, 70));
-            for _ in 0..10 {
-                world.join(&["SELECT vwap FROM trades WHERE symbol = 'GOLD' WINDOW 24h EVERY 1s"]);
-                world.run(110);
-            }
-            world.run(5000);
-            assert_well(&world);
-            assert!(nothing_has_failed(&world), "{transport:?}, {held_ms} ms");
+        let mut world = started(true, 1);
+        world.set_transport(transport);
+        world.conduct(0).spread = 3;
+        delay(&mut world, 0, 70);
+        join(&mut world, 40, NO_QUERY);
+        (0..40).for_each(|user| _ = world.subscribe(user, VWAP, Start::Newest));
+        world.run(3000);
+        world.exchange.down = true;
+        world.run(2500);
+        (0..40).for_each(|user| _ = world.subscribe(user, VWAP, Start::Newest));
+        world.run(200);
+        for user in 0..40 {
+            world.subscribe(
+                user,
+                "SELECT vwap FROM trades WHERE symbol = 'GOLD' WINDOW 24h EVERY 1s",
+                Start::Now,
+            );
         }
+        world.run(1600);
+        world.exchange.down = false;
+        world.run(8000);
+        assert!(nothing_has_failed(&world), "{transport:?}");
+        assert!(world.users.iter().all(|user| user.results(2).last().is_some_and(|last| last.fresh)));
     }
 }
 
@@ -108,6 +119,5 @@ fn joiners_on_far_paths_that_lose_packets_have_results_within_800_ms() {
         let mut waits = Vec::from_iter((0..world.users.len()).map(judged));
         waits.sort();
         assert!(quantile(&waits, 0.99) < ms(800), "{transport:?}: {:?}", quantile(&waits, 0.99));
-        println!("{transport:?} {:?} {:?}", quantile(&waits, 0.5), quantile(&waits, 0.99));
     }
 }

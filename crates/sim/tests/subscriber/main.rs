@@ -9,6 +9,7 @@ mod honest;
 mod joins;
 mod known_issues;
 mod large;
+mod lossy;
 mod paths;
 mod pongs;
 mod probation;

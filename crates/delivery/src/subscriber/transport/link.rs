@@ -32,6 +32,8 @@ pub struct Link {
     has_lease: bool,
     partial: Option<Box<Partial>>,
     joined: Option<Joined>,
+    /// See [`Partial::add`].
+    burst: u8,
     connection: Option<Box<Connection>>,
     /// What its connections have brought.
     bytes: u64,
@@ -74,6 +76,7 @@ impl Link {
             has_lease: false,
             partial: None,
             joined: None,
+            burst: 0,
             connection: None,
             bytes: 0,
             round_trip,
@@ -202,7 +205,9 @@ impl Link {
             Joining::Train { bytes: fragment.bytes.into(), was_repaired: false }
         } else if self.joined.is_some_and(|joined| joined.has(fragment, now)) {
             Joining::Nothing
-        } else if let Some((bytes, was_repaired)) = Partial::add(&mut self.partial, fragment, now) {
+        } else if let Some((bytes, was_repaired)) =
+            Partial::add(&mut self.partial, fragment, &mut self.burst, now)
+        {
             self.joined = was_repaired.then(|| Joined::new(fragment, now));
             Joining::Train { bytes: bytes.into(), was_repaired }
         } else {

@@ -46,9 +46,11 @@ impl Joined {
 
 impl Partial {
     /// Adds a fragment, and returns the train if that completes it. A fragment of a later train starts afresh.
+    /// `burst` is the most fragments that have come together since a train was last slow.
     pub fn add(
         partial: &mut Option<Box<Self>>,
         fragment: &Fragment<'_>,
+        burst: &mut u8,
         now: Nanos,
     ) -> Option<(Vec<u8>, bool)> {
         let (count, index) = (usize::from(fragment.count), usize::from(fragment.index));
@@ -77,9 +79,13 @@ impl Partial {
             held.bytes[index * MAX_DATAGRAM_BYTES..][..fragment.bytes.len()].copy_from_slice(fragment.bytes);
             held.lengths[index] = fragment.bytes.len() as u16;
             held.missing &= !(1 << index);
-            held.ask_at = now + held.patience(index, now);
+            held.ask_at = now + held.patience(index, fragment.count <= *burst, now);
         }
-        let Self { mut bytes, lengths, asked_at, .. } = *partial.take_if(|held| held.missing == 0)?;
+        let Self { mut bytes, lengths, began_at, asked_at, .. } =
+            *partial.take_if(|held| held.missing == 0)?;
+        if asked_at.is_none() {
+            *burst = if now - began_at < MARGIN { fragment.count.max(*burst) } else { 0 };
+        }
         let mut end = 0;
         for (start, length) in (0..).step_by(MAX_DATAGRAM_BYTES).zip(lengths) {
             bytes.copy_within(start..start + usize::from(length), end);
@@ -90,11 +96,11 @@ impl Partial {
     }
 
     /// How long to wait for another fragment, now that the one at `index` has come.
-    fn patience(&self, index: usize, now: Nanos) -> Nanos {
+    fn patience(&self, index: usize, fits_burst: bool, now: Nanos) -> Nanos {
         let (has_hole, took) = (self.missing.trailing_zeros() < index as u32, now - self.began_at);
         match self.lengths.len() - 1 - index {
             0 => MARGIN.min(REORDERING + took),
-            _ if has_hole => MARGIN,
+            _ if has_hole || fits_burst => MARGIN,
             1 if index + 1 >= PACED_FRAGMENTS => MARGIN + ANSWER_TIME.min(took),
             // A slow link, or a relay that sends the train in slices, looks just like a loss.
             _ => MARGIN + ANSWER_TIME,
