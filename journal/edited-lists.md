@@ -15,6 +15,9 @@ Only `SINCE` lists are divided. A sliding window holds nodes that depend on wher
 | Let the relay notice the overlap | It needs a new form of update, and makes one query's proof depend on another's window |
 | Keep both parts for ever, and join their rows | Removed symbols would go on costing bytes, and each edit would add a part |
 
-## A bug on the way
+## Bugs on the way
+
+A list in one row gave a wrong `open`, `close` or `last` after an edit, with honest relays. Such a row orders its symbols' trades by sequence number, but a part of one symbol is sent none and lets epochs stand in for them.
+Every test had a row for each symbol. Lists that need sequence numbers are now never divided. Asking each part for those numbers would take a new query form, for lists that quotes do not serve either.
 
 Hidden queries were numbered from 2<sup>31</sup>, and the end of a query with such a number is how a ping is written. So a check of history was never dropped from a stream. They now start higher.

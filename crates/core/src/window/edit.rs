@@ -5,6 +5,7 @@
 use super::aggregate::AggregateWindow;
 use super::held::Held;
 use super::{Subscription, Window};
+use crate::proof::bars::COLUMNS;
 use crate::proof::plan::Plan;
 use crate::verify::{Lane, Lanes};
 use crate::{Answer, Content, Epoch, Query, Symbol};
@@ -14,10 +15,12 @@ impl Subscription {
         self.plan.symbols.as_deref().unwrap_or_default()
     }
 
-    /// Whether its window can be divided and joined. Each of its lanes' names is then a symbol.
+    /// Whether its window can be divided and joined. Each of its lanes' names is then a symbol. A row that puts several
+    /// lanes' trades in order needs their sequence numbers, which a part of one symbol is not sent.
     fn is_divisible(&self) -> bool {
         let plan = &self.plan;
-        plan.takes_quotes() && plan.grows && plan.uses_bars && !plan.names_kinds() && self.timetable.is_none()
+        let is_by_lane = plan.uses_bars && plan.columns < COLUMNS && !plan.names_kinds();
+        plan.takes_quotes() && plan.grows && is_by_lane && self.timetable.is_none()
     }
 
     /// Those of its symbols whose windows `donor` holds, if it has yet to begin and its `query` differs from the

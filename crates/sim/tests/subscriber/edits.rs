@@ -113,3 +113,17 @@ fn the_end_of_a_hidden_query_is_not_taken_for_a_ping() {
     let request = Request::Drop(world.users[0].subscriber.check_history(mark, ms(0)).unwrap().0);
     assert_eq!(Request::from_datagram(&request.to_datagram(Tag(0))), Ok((Tag(0), request)));
 }
+
+#[test]
+fn an_edited_list_in_one_row_keeps_the_order_of_its_symbols_trades() {
+    for (old, new) in [(0..1, 0..2), (0..2, 0..3), (0..2, 0..1), (0..2, 1..3), (0..4, 1..6)] {
+        let (mut world, symbols) = market(10_000);
+        for edit in [old, new] {
+            let from = format!("FROM trades WHERE symbol IN ('{}')", symbols[edit].join("', '"));
+            let query = world.subscribe(0, &format!("SELECT open, close, last {from} {TODAY}"), Start::Now);
+            world.run(3000);
+            assert_current(&world, 0, query.0);
+        }
+        assert_safe(&world);
+    }
+}
