@@ -97,6 +97,7 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | [trains-streams-and-quic](trains-streams-and-quic.md) | Trains for all but the largest updates, and why not QUIC |
 | [rate-and-door](rate-and-door.md) | A bold rate against noise, a wary one under a crowd, and a door that shuts before it refuses |
 | [paced-admission](paced-admission.md) | Admit by measured headroom, no faster than a joiner's load shows |
+| [busy-relays](busy-relays.md) | Who goes first at a busy relay, what a catch-up costs, and the load that no order of work survives |
 | [stalls-are-no-load](stalls-are-no-load.md) | Only what lasts or recurs refuses a joiner or cuts the rate |
 | [false-alarms](false-alarms.md) | Keep a crowd's search from becoming the trouble: ration idle steps, and put asked relays on trial |
 | [after-a-cut](after-a-cut.md) | What subscribers waste after a cut and in races |

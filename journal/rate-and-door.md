@@ -1,6 +1,6 @@
 # The relay's rate and its door
 
-The door described here has been [replaced](paced-admission.md).
+The door described here has been [replaced](paced-admission.md), and so has [the order of work](busy-relays.md).
 
 **The problem.** A relay must find its link's capacity from about 128 echoes a second, and admit no more than fit. The first controller (5c82b4a) cut at a
 lower-quartile delay of 8 ms or 3 losses in 16. It passed on modelled links and collapsed on separate machines with 140,000 subscribers: it took stalls, jitter and

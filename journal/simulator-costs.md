@@ -1,5 +1,7 @@
 # Making the simulator collapse where real relays do
 
+The prices of leases and of longer bundles have [changed since](busy-relays.md#what-a-catch-up-costs).
+
 **The problem.** With one core 80% busy, a pause of 400 ms in the feed left real relays late for 23 to 40 s. The simulator charged 2 µs for an incoming packet and 3 µs for reading it.
 It did all work in one queue, stopped charging for packets once that queue held 10 ms, and priced a first window like a live update. Rules that were tuned in it would have been tuned for another machine.
 

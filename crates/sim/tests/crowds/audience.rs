@@ -27,6 +27,7 @@ fn a_region_is_lost() {
 
 #[test]
 #[ignore = "sweep"]
-fn everybody_is_cut_off_by_datagram() {
-    judge_audience(&[Setup { transport: Datagram, load: 0.45, ..AUDIENCE }], audience::cut);
+fn everybody_is_cut_off() {
+    let setups = [Datagram, Browser].map(|transport| Setup { transport, load: 0.45, ..AUDIENCE });
+    judge_audience(&setups, audience::cut);
 }
