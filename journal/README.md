@@ -20,6 +20,7 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | [short-forms](short-forms.md) | Held siblings, summaries left out and short rungs, and why lists and two bounds stay dear |
 | [following-lanes](following-lanes.md) | A subscriber holds its leaves, and a catch-up replays the updates missed |
 | [quotes](quotes.md) | The format of quotes and movers, which take the place of followed lanes and the signed cut for live lists and alerts |
+| [quoted-bundles](quoted-bundles.md) | When a relay sends quotes and when the directory, the bytes of each workload, and its roofline |
 | [edited-lists](edited-lists.md) | An edited list is asked for in two hidden parts |
 | [signed-cut](signed-cut.md) | The exchange signs nodes across a directory that has its busy lanes first |
 | [ladders](ladders.md) | Sums by size and by price, for quiet lanes too |
