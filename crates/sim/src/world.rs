@@ -53,7 +53,7 @@ impl World {
             let region = format!("region-{}", net.lines[relay].region()).parse().ok();
             (Line::address(relay).to_string(), Site { region, ..Site::default() })
         };
-        let sites = (0..relays).filter(|_| matches!(paths, Paths::Regions | Paths::Wide)).map(site).collect();
+        let sites = (0..relays).filter(|_| paths == Paths::Regions).map(site).collect();
         let options = Options {
             keyring: Keyring::new(exchange.feed, 0).sharing(Arc::new(SignatureCache::default())),
             relays: Self::listed(0..relays).with_sites(&sites),
@@ -173,6 +173,21 @@ impl World {
                     Arrival::User(user, notice) => users[user].receive(notice, net),
                     Arrival::Alarm(user) => users[user].wake(net),
                 }
+            }
+            static V: std::sync::LazyLock<Option<u128>> = std::sync::LazyLock::new(|| std::env::var("V").ok()?.parse().ok());
+            if let Some(v) = *V && until.as_millis() % v == 0 && until.as_millis() > 22000 {
+                thread_local!(static LAST: std::cell::Cell<[f64; 15]> = Default::default());
+                let cores: f64 = relays.iter().filter(|r| r.is_running()).map(|r| r.processor.cores).sum::<f64>() * v as f64 / 1000.0;
+                let st = |f: &dyn Fn(&tickproof_delivery::relay::Stats) -> u64| relays.iter().map(|r| f(&r.stats())).sum::<u64>() as f64;
+                let mut now = [0.0; 15];
+                for i in 0..6 { now[i] = relays.iter().map(|r| r.processor.by_thread[i]).sum(); }
+                for i in 0..2 { now[6 + i] = net.lines.iter().map(|l| l.packets[i]).sum::<u64>() as f64; }
+                now[8] = users.iter().map(|u| u.connections).sum::<usize>() as f64;
+                now[9] = st(&|s| s.bundles); now[10] = st(&|s| s.pieces); now[11] = st(&|s| s.repairs); now[12] = st(&|s| s.admitted); now[13] = st(&|s| s.ignored); now[14] = st(&|s| s.bytes) / 1000.0;
+                let last = LAST.replace(now); let d: [f64; 15] = std::array::from_fn(|i| now[i] - last[i]);
+                println!("{:.1} busy {:.2} feed {:.2} live {:.2} back {:.2} tls {:.2} first {:.2} krn {:.2} out {} in {} dial {} bund {} piece {} rep {} adm {} ign {} kB {:.0} |{}", until.as_secs_f64(), d[..6].iter().sum::<f64>() / cores, d[0]/cores, d[1]/cores, d[2]/cores, d[3]/cores, d[4]/cores, d[5]/cores, d[6], d[7], d[8], d[9], d[10], d[11], d[12], d[13], d[14],
+                  String::from_iter(relays.iter().filter(|r| r.is_running()).map(|r| r.stats()).map(|s| format!(" {}+{}@{:.1}m{:.0}w{}", s.leases - s.waiting, s.waiting, s.load, s.merging * 9.0, s.waiting_since.map_or(0, |at| (until.as_nanos() as i64 - at) / 1000000)))));
+                if std::env::var("T").is_ok() { println!("      {}", String::from_iter(tickproof_delivery::COUNTS.take().iter().filter(|(k, n)| **n > 4 && !k.starts_with("Stale") && !k.starts_with("Forget")).map(|(k, n)| format!(" {k} {n}")))); }
             }
             if until >= EPOCH * packets.len() as u32 {
                 packets.push(net.accesses.iter().map(|access| access.packets).sum());

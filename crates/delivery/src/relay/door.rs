@@ -104,7 +104,12 @@ impl<S: Source> Relay<S> {
         };
         self.packets.clear();
         match outcome {
-            Ok(Some(slot)) => self.read_datagram_want(slot, path, &want, now),
+            Ok(Some(slot)) => {
+                self.read_datagram_want(slot, path, &want, now);
+                if !crate::on!("noack") && self.leases[slot as usize].filing.queue(self.queues.end()) == Some(super::queues::Queue::CatchUps) && self.queues.since(super::queues::Queue::CatchUps).is_some_and(|at| now - at > super::tuning::BUSY_WAIT) {
+                    self.put_reply(tag, &Reply::Late);
+                }
+            }
             Ok(None) => {
                 let cookie = self.cookies.issue(path.remote, tag, now);
                 Datagram::Cookie { counter: want.counter, cookie }.encode(tag, &mut self.packets);

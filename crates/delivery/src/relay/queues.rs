@@ -176,7 +176,7 @@ impl Queues {
         let mut shed = 0;
         while let Some(&(since, turn)) = self.lines[Queue::Live as usize].front() {
             if counts(turn) {
-                if !self.is_strict || now - since < SHED_WAIT {
+                if now - since < SHED_WAIT {
                     break;
                 }
                 self.lines[Queue::CatchUps as usize].push_back((since, turn));
@@ -200,12 +200,12 @@ impl Queues {
         let mut queue = ORDER.into_iter().find(|queue| self.since(*queue).is_some());
         let overtakes = |since: Nanos| {
             self.since(Queue::Live)
-                >= Some(if self.is_strict && now - since < BEHIND + SHED_WAIT { now - MARGIN } else { since })
+                >= Some(if now - since < BEHIND + SHED_WAIT + crate::knob!("ov") * 1_000_000 { now - MARGIN } else { since })
         };
         if queue == Some(Queue::Live) && self.since(Queue::CatchUps).is_some_and(overtakes) {
             queue = Some(Queue::CatchUps);
         }
-        let is_pressed = self.is_strict && self.since(Queue::Live).is_some_and(|since| now - since > MARGIN);
+        let is_pressed = (self.is_strict || crate::on!("press")) && self.since(Queue::Live).is_some_and(|since| now - since > MARGIN);
         let is_strangers =
             has_stranger && (queue.is_none() || self.lease_turns >= if is_pressed { 8 } else { 1 });
         self.lease_turns = if is_strangers { 0 } else { self.lease_turns + 1 };
@@ -238,6 +238,11 @@ impl Queues {
     /// Since when the first of any queue has waited.
     pub fn earliest(&self) -> Option<Nanos> {
         ORDER.into_iter().filter_map(|queue| self.since(queue)).min()
+    }
+
+    pub fn is_behind(&self, now: Nanos) -> bool {
+        let has_waited = |queue, wait| self.since(queue).is_some_and(|since| now - since >= wait);
+        has_waited(Queue::Repairs, MARGIN) || has_waited(Queue::Live, super::tuning::BUSY_WAIT) || has_waited(Queue::CatchUps, MARGIN)
     }
 
     pub fn catch_ups(&self) -> usize {

@@ -71,7 +71,7 @@ impl<S: Source> Relay<S> {
     /// Pongs do not queue, since subscribers tell distances by them.
     pub(super) fn answer_pings(&mut self, wire: &mut impl Wire, now: Nanos) {
         while let Some((path, tag, number)) = self.standbys.datagrams.pop() {
-            let pong = Pong { cookie: Some(self.cookies.issue(path.remote, tag, now)), ..self.pong(number) };
+            let pong = Pong { cookie: Some(self.cookies.issue(path.remote, tag, now)), ..self.pong(number, now) };
             let (mut frame, mut packet) = (Vec::new(), Vec::new());
             Reply::Pong(pong).encode(&mut frame);
             Train { number: 0, bytes: &frame, datagram_bytes: MAX_DATAGRAM_BYTES }.encode(
@@ -83,13 +83,17 @@ impl<S: Source> Relay<S> {
             wire.datagrams(&path, &packet, MAX_DATAGRAM_BYTES);
         }
         while let Some((stream, number)) = self.standbys.streams.pop() {
-            let (pong, mut frame) = (Reply::Pong(self.pong(number)), Vec::new());
+            let (pong, mut frame) = (Reply::Pong(self.pong(number, now)), Vec::new());
             match self.by_stream.get(&stream) {
                 Some(&slot) if self.standbys.slots.contains(&slot) => {
                     pong.encode(&mut frame);
                     if !wire.write(stream, &frame) {
                         self.dismiss(slot, &Reply::Bye);
                     }
+                }
+                Some(&slot) if !crate::on!("qpong") && let Route::Stream(route) = &mut self.leases[slot as usize].route && !route.is_blocked && route.written == 0 => {
+                    pong.encode(&mut frame);
+                    route.is_blocked = !wire.write(stream, &frame);
                 }
                 Some(&slot) if self.leases[slot as usize].is_open => {
                     self.tell(slot, &pong);
@@ -116,8 +120,8 @@ impl<S: Source> Relay<S> {
         }
     }
 
-    fn pong(&self, number: u16) -> Pong {
-        let end = if self.is_draining { Epoch(0) } else { self.queues.end() };
+    fn pong(&self, number: u16, now: Nanos) -> Pong {
+        let end = if self.is_draining { Epoch(0) } else if self.queues.is_behind(now) && !crate::on!("noend") { self.served_end } else { self.queues.end() };
         Pong { number, end, list_serial: self.source.relays().map_or(0, |list| list.serial), cookie: None }
     }
 }

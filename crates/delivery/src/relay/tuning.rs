@@ -14,6 +14,7 @@ pub const TURN_BYTES: usize = 64 << 10;
 /// What a stream's jobs aim at together. Each piece has a cost of its own, and a move loses the one under way.
 pub const PIECE_BYTES: usize = 256 << 10;
 /// A requested update of more than this is proven only while nothing waits long for it.
+#[allow(unused)]
 pub const COSTLY_BYTES: usize = 4 * SAFE_DATAGRAM_BYTES;
 /// Looking through more queries than this takes as long as a few updates, so no request has that done ahead of them.
 pub const MANY_QUERIES: usize = 1024;

@@ -202,7 +202,7 @@ impl Stream {
             () => 200 + 100 * epochs,
         };
         let (bytes, reads_history) =
-            (100 + lanes * lane_bytes, joins || epochs > PAGE_EPOCHS || self.held_stretch().is_some());
+            (100 + lanes * lane_bytes, joins || (epochs > PAGE_EPOCHS && (plan.is_board() || view.moments.at(self.known).is_none())) || self.held_stretch().is_some());
         if reads_history || view.state.directory.logs.edge <= self.known {
             return Estimate { bytes, reads_history };
         }

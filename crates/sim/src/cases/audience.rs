@@ -1,15 +1,18 @@
 //! The crowd of `workloads/audience.toml`, and the troubles that it should ride out on busy relays.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
-use tickproof_core::QueryId;
+use tickproof_core::{QueryId, Site};
 use tickproof_market::{Market, MarketSpec, Zipf};
 
+use super::passing::LONGEST_RECOVERY;
 use super::targets::{PAUSE_MS, Row};
 use super::{Bottleneck, Crowd, Setup};
 use crate::judge::{Score, Waits, quantile};
-use crate::net::Paths;
+use crate::net::{Line, Paths};
 use crate::{World, end_of, ms};
 
 /// Six relays with 200 subscribers each, of the 10,000 or so that fill a core.
@@ -24,10 +27,11 @@ pub const AUDIENCE: Setup = Setup {
     steps: 3,
     is_even: true,
     is_audience: true,
-    prepare: mark_seldom,
+    prepare,
     ..Setup::USUAL
 };
 const SYMBOLS: u32 = 5000;
+const REGION_RELAYS: usize = 2;
 /// How often a seat is drawn, whose subscriber may then leave.
 const TURN_MS: u64 = 10;
 /// The longest that a relay drains for.
@@ -61,9 +65,16 @@ pub(super) struct Audience {
     seats: Vec<usize>,
 }
 
-/// Echoes would be a tenth of so small a relay's load, and one that it sheds under pressure.
-fn mark_seldom(world: &mut World) {
-    for relay in 0..world.relays.len() {
+/// Each region has two relays. They mark few packets, since echoes would be a tenth of so small a relay's load, and one
+/// that it sheds under pressure.
+fn prepare(world: &mut World) {
+    let relays = world.relays.len();
+    let site = |relay: usize| {
+        let region = format!("region-{}", relay / REGION_RELAYS).parse().ok();
+        (Line::address(relay).to_string(), Site { region, ..Site::default() })
+    };
+    world.options.relays = World::listed(0..relays).with_sites(&(0..relays).map(site).collect());
+    for relay in 0..relays {
         world.relays[relay].limits.marks_per_second = 3;
         world.kill(relay);
         world.restart(relay);
@@ -183,12 +194,8 @@ pub fn rows() -> Vec<Row> {
     let at = |load| Setup { load, ..AUDIENCE };
     let in_burst = |load, relays| Setup { has_burst: true, relays, subscribers: 200 * relays, ..at(load) };
     vec![
-        Row::new("one of three regions is lost at 65%", in_burst(0.65, 6), |crowd, score| {
-            lose_region(crowd, score, 3)
-        }),
-        Row::new("one of four regions is lost at 70%", in_burst(0.7, 8), |crowd, score| {
-            lose_region(crowd, score, 4)
-        }),
+        Row::new("one of three regions is lost at 65%", in_burst(0.65, 6), lose_region),
+        Row::new("one of four regions is lost at 70%", in_burst(0.7, 8), lose_region),
         Row::new("everybody is cut off for 5 s at 60%", at(0.6), cut),
         Row::new("every relay restarts in turn at 70%", at(0.7), restart_in_turn),
     ]
@@ -199,9 +206,18 @@ fn stayers(world: &World) -> impl Iterator<Item = usize> + Clone {
     (0..world.users.len()).filter(|user| world.users[*user].queries[0].until.is_none())
 }
 
-/// One relay in every `regions` falls silent, and the feed pauses. The others' subscribers are judged from a second later.
-pub fn lose_region(crowd: &mut Crowd, score: &mut Score, regions: usize) {
-    let (start, lost) = (crowd.settled_at, (0..crowd.setup.relays).step_by(regions));
+/// The relays of the region whose load is nearest to an even share, as that of thousands of subscribers would be.
+fn usual_region(world: &World) -> Range<usize> {
+    let regions = world.relays.chunks(REGION_RELAYS);
+    let cores = Vec::from_iter(regions.map(|all| all.iter().map(|it| it.processor.cores).sum::<f64>()));
+    let error = |region: &usize| (cores[*region] - cores.iter().sum::<f64>() / cores.len() as f64).abs();
+    let region = (0..cores.len()).min_by(|one, other| error(one).total_cmp(&error(other))).unwrap_or(0);
+    region * REGION_RELAYS..(region + 1) * REGION_RELAYS
+}
+
+/// A region falls silent, and the feed pauses. The others' subscribers are judged from a second later.
+pub fn lose_region(crowd: &mut Crowd, score: &mut Score) {
+    let (start, lost) = (crowd.settled_at, usual_region(&crowd.world));
     let displaced = crowd.served_by(lost.clone());
     lost.for_each(|relay| crowd.world.switch_off(relay));
     crowd.world.exchange.down = true;
@@ -221,14 +237,19 @@ pub fn cut(crowd: &mut Crowd, score: &mut Score) {
     crowd.set_cut(true, true);
     crowd.world.run(5000);
     crowd.set_cut(false, false);
-    let span = crowd.watch(15_000);
-    score.within("seconds to recover", Waits::of(&crowd.world, span, stayers(&crowd.world)).recovery(), 5000);
+    let (start, mut recovery) = (crowd.world.now(), Duration::MAX);
+    crowd.run(2000);
+    while recovery == Duration::MAX && crowd.world.now() < start + LONGEST_RECOVERY {
+        let end = crowd.watch(0).end;
+        recovery = Waits::of(&crowd.world, start..end, stayers(&crowd.world)).recovery();
+    }
+    score.within("seconds to recover", recovery, 5000);
     score.none("refused", crowd.refused(crowd.settled()));
 }
 
 /// Each relay drains until it is empty, is down for a second, and has nine before the next drains.
 pub fn restart_in_turn(crowd: &mut Crowd, score: &mut Score) {
-    for relay in 0..crowd.setup.relays {
+    for relay in 0..std::env::var("N").map_or(crowd.setup.relays, |n| n.parse().unwrap()) {
         crowd.world.drain(relay);
         for _ in 0..DRAIN_S {
             if crowd.world.relays[relay].stats().leases > 0 {

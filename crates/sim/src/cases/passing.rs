@@ -8,7 +8,7 @@ use crate::net::{End, Link, Unit};
 use crate::{World, ms};
 
 /// A crowd that has not recovered by then never does.
-const LONGEST_RECOVERY: Duration = ms(40_000);
+pub(super) const LONGEST_RECOVERY: Duration = ms(40_000);
 
 /// What became of a crowd after its trouble had ended.
 #[derive(Clone, Copy, Debug)]
