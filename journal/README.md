@@ -145,6 +145,7 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | [faults-on-many-machines](faults-on-many-machines.md) | Each machine injects its own faults |
 | [format-2-review](format-2-review.md) | What attempts to break format 2 found |
 | [consensus-review](consensus-review.md) | What two readings of the exchange found, and how each finding ended |
+| [proving-across-a-gap](proving-across-a-gap.md) | The present key vouches for the head before a gap, and later epochs repeat how each stream began |
 | [gaps-and-backups](gaps-and-backups.md) | History is copied across a gap on a member's word, and a backup drops no trade |
 | [alerts-in-prometheus](alerts-in-prometheus.md) | Each shipped alert fired for a real fault |
 | [mutation-testing](mutation-testing.md), [mutation-feed](mutation-feed.md) | Mutants of the trusted crate, and of a relay's checks on its upstream |

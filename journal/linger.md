@@ -25,11 +25,15 @@ brokers', since they are given a frame every epoch.
 The flag delayed an alert that fired, and every subscriber alike, however far away. It is gone. A result now lingers only if it changes nothing and its path has the time.
 
 **Who decides.** The subscriber sees the whole wait, but knows the exchange's time only to within an epoch and a round trip, which is all the time that there is to spare. So the relay decides. It takes the age of the
-epoch from its own clock, keeps the latest recent turn, and adds half of the lease's round trip. A wrong clock costs at most an epoch of waiting, or the saving. A stream's round trip was known only for the few
+epoch from its own clock, keeps the third greatest of the last 128, and adds half of the lease's round trip. A wrong clock costs at most an epoch of waiting, or the saving. A stream's round trip was known only for the few
 leases that are marked, so one that could linger is marked once.
 
 **The subscriber must be told.** It asks for a repair about 60 ms after a result is due, so silence would cost more packets than it saves. Always allowing an epoch more would slow the repairs of far subscribers, who never linger.
 Each update therefore says whether the next epoch may linger, in a flag that release 0.5.0 ignores. Its subscribers get every epoch at once.
 
 **A wrong guess.** At first any unchanged result could linger. Eleven simulated tests of loss and failover then passed their limits, by up to an epoch: a query of a symbol that trades in most epochs was told that it might linger
-whenever one epoch was quiet, and noticed a loss that much later, for a saving of a few packets. So results must have been the same for 2 s, and a repair stops lingering for a minute. All eleven pass unchanged.
+whenever one epoch was quiet, and noticed a loss that much later, for a saving of a few packets. So results must have been the same for 2 s, and repeated repairs stop lingering for a minute. All eleven pass unchanged.
+
+**A second wrong guess.** The first rule counted the relay's own queue, and remembered the latest turn for about 10 s. So a halt, a cut or a full relay stopped all lingering just when its saving was needed, and the load rose by a third.
+In the simulator, a crowd on a narrow link took 2.7 to 9.6 s to recover from a halt of 3 s, against 1.8 to 2.7 s with no lingering. Now results that have lingered go first in the next epoch, so the queue need not count. An outage
+counts as one late epoch and as one loss.

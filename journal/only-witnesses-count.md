@@ -42,3 +42,12 @@ With two of three witnesses down, trading stops. A feed off loopback needs three
 - A witness told only the nodes that it followed, and kept following a replaced member that still ran. The successor then showed a stall for good. It now also tells every member in the lineup, which the leader hands it.
 - The gossip about witnesses had also carried the voiding of credentials to a member that was down. Members now ask each other for the times of issue alone.
 - Taking lineups only from witnesses does not stop a thief of the newest signing key, who can hand one to a witness. A witness cannot tell that thief from the leader, which has no other credentials that it could check. It does stop a lineup that only a listed relay shows.
+
+## A witness that trades wait for
+
+Members serve history at a low priority, so that it never delays a head. A needed witness's catch-up was history too: on busy cores, 9,000 epochs once took 44 s.
+Full priority for every witness would let a new archive take a core of each member for hours. So the operator's relays have a thread of their own for calls, and reading and packing leave the low priority only for a witness that lags while no majority keeps up.
+
+## A witness that was replaced since the backup
+
+A recovery waited for the witnesses of both the backup and `operator.toml`. But the folder records a change only once most of the new set hold everything that the old had confirmed. So if the folder's set is the newer, it alone must be heard and fenced. The replaced witness is still asked, and fenced if it answers.

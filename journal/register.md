@@ -1,6 +1,6 @@
 # Nothing is signed until most witnesses have recorded it
 
-This supersedes [proven-runs](proven-runs.md), and the watch on the clocks in [stints](stints.md).
+This supersedes [proven-runs](proven-runs.md).
 
 ## The problem
 
@@ -103,7 +103,7 @@ Only 140,800 were held, and the report named no limit. That was not traced.
 ## What is weaker
 
 Proven runs began a stint whenever most members had restarted, even under a leader that ran on. The clocks' watch began one after an absence of 1 s.
-The register stops both rollbacks outright, unless a witness goes back too. In that case a stint is promised only if the leader has restarted or the feed has stood still for 5 s. A leader that loses touch with most members [also begins one](restarting-without-a-person.md).
+The register stops both rollbacks outright, unless a witness goes back too. For that case the watch was [put back](stints.md#what-the-register-left-open). A leader that loses touch with most members [also begins one](restarting-without-a-person.md).
 
 ## Tests
 

@@ -45,9 +45,25 @@ The four bytes refer to the stamp that the subscriber holds. They could be left 
 
 The property tests found the last two.
 
+## What the register left open
+
+[The register](register.md) replaced the watch on the clocks, but it stops nothing if a witness goes back too. A rollback of memory by 1 to 5 s then began no stint, where 0.5.0 had begun one, so the watch is back.
+Lowering the 5 s to 1 s instead would have needed no watch, but would have made a stint of every slow election and every short wait for witnesses.
+
+A stint could also begin too late. A leader closes an epoch in its own log and dies, and its successor closes that epoch with other trades, in the same stint. A rollback then brings the first log back, and that epoch is signed again before the new stint.
+
+| Option | Verdict |
+|---|---|
+| After a cold start, build every unsigned epoch anew in the new stint | It is done if every witness shows that it marked none. With a silent member and a silent witness, the same logs and registers also follow from faults within the model, after which that epoch was signed and must not change |
+| Have subscribers name an earlier epoch, by a margin | It does not reach one whose last result is that epoch |
+| **Begin a stint at every election** | Chosen. The lost history then has a stint from that epoch, and the earlier of two siblings is the branch. It also replaces the rule about a process's age |
+
+I first took that for nearly free. But a step by quotes could not cross a stint, so at a leader's loss every subscriber would have needed a proof by the directory at once. Quotes now cross a plain stint.
+A place that gives only an epoch gets `rewritten` if that lies within an election.
+
 ## Limits
 
-- A majority of clocks that is set back with the disks begins no later stint. Watching the clocks for a restore of memory is superseded by [the register](register.md).
+- A majority of clocks that is set back with the disks begins no later stint.
 - A place that names no stint is told whenever its last result lies within a stop, even a plain one. At first it took whichever stint it met, so a reader that resumed with `--after` was never told of a rollback. Printing the stint with every result would end the needless notice, at the price of a 24-byte value that each such reader must store.
 - A rollback to before a change of key leaves subscribers stale until the key is changed again, since they have retired the earlier one.
 - If two stints in a row were lost, the notice has no epoch, and also reaches a subscriber whose results all came before the branch. That is partly superseded by [fewer-false-rewrites](fewer-false-rewrites.md).

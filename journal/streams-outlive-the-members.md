@@ -34,7 +34,7 @@ Subscribers get none of these bytes, since a head holds only the body's digest.
 ## What it costs
 
 - A relay of 0.5.0 cannot rebuild such a body, and no encoding that it accepts has room for one. So an older feed needs `streams enable`.
-- A gap loses the records with the trades. Its publishers can then only resume the streams that went on after it, and an earlier job that is given to a successor is signed again. Separate storage at the witnesses would have kept the names.
+- A gap loses the records with the trades. Its publishers can then only resume the streams that went on after it, and their beginnings are known only because [later epochs repeat them](proving-across-a-gap.md#a-job-that-lay-in-the-gap).
 - Every member must build the same record. Members can differ on a stream's hash only if it began while they were being upgraded from 0.2.0 or earlier. One of them would then stop at its next row, as at any other head.
 
 ## Positions

@@ -1,6 +1,6 @@
 # Members that were restored with their memory began no stint
 
-Superseded by [the register](../register.md), which stops such members without a clock.
+[The register](../register.md) stops such members without a clock, unless a witness goes back with them.
 
 **Found by** a model that read the journal.
 

@@ -9,7 +9,9 @@ use crate::codec::{Encoded, Malformed, Put, Reader};
 use crate::merkle::read_paths;
 use crate::proof::quoted::{Entry, QUOTED};
 pub use crate::verify::Quoted;
-use crate::{Delegation, Digest, Epoch, Format, QueryId, SignedHead, SignedNode, Standing, Stint, TimeProof};
+use crate::{
+    Delegation, Digest, Epoch, Format, QueryId, SignedHead, SignedNode, Standing, Stint, TimeProof, Vouch,
+};
 
 /// The longest frame: one epoch of a very busy market, or a page of every symbol.
 pub const MAX_FRAME_BYTES: usize = 64 << 20;
@@ -89,6 +91,8 @@ pub enum Anchor {
     Shared(Arc<SharedPaths>),
     /// Quotes, movers or both. From a relay, the same frame holds the updates that they prove.
     Quoted(Arc<Quoted>),
+    /// An old head under a present signature, to which each update has its own paths.
+    Vouched(Arc<Vouch>),
 }
 
 impl Anchor {
@@ -99,6 +103,7 @@ impl Anchor {
             Self::Node(node) => node.epoch,
             Self::Shared(shared) => shared.signed.head.epoch,
             Self::Quoted(frame) => frame.signed().statement.epoch,
+            Self::Vouched(vouch) => vouch.signed.epoch,
         }
     }
 
@@ -109,6 +114,7 @@ impl Anchor {
             Self::Node(node) => node.serial,
             Self::Shared(shared) => shared.signed.head.serial,
             Self::Quoted(frame) => frame.signed().statement.serial,
+            Self::Vouched(vouch) => vouch.signed.serial,
         }
     }
 
@@ -117,15 +123,21 @@ impl Anchor {
         match self {
             Self::Node(node) => node.standing,
             Self::Quoted(frame) => frame.signed().statement.standing,
+            Self::Vouched(vouch) => vouch.signed.standing,
             _ => self.head()?.head.standing,
         }
     }
 
-    /// Its head, if it has one.
+    /// How many lanes the head that its updates lead to has, if they lead to one.
+    pub(crate) fn lanes(&self) -> Option<u32> {
+        if let Self::Vouched(vouch) = self { Some(vouch.head.lanes) } else { Some(self.head()?.head.lanes) }
+    }
+
+    /// Its signed head, if it has one.
     pub fn head(&self) -> Option<&SignedHead> {
         match self {
             Self::Head(signed) => Some(signed),
-            Self::Node(_) | Self::Quoted(_) => None,
+            Self::Node(_) | Self::Quoted(_) | Self::Vouched(_) => None,
             Self::Shared(shared) => Some(&shared.signed),
         }
     }
@@ -133,6 +145,7 @@ impl Anchor {
     /// Appends this as a frame.
     pub fn encode(&self, out: &mut Vec<u8>) {
         match self {
+            Self::Vouched(vouch) => put_frame(out, 20, |out| vouch.encode(out)),
             Self::Head(signed) => put_frame(out, 4, |out| signed.encode(out)),
             Self::Node(node) => put_frame(out, 11, |out| {
                 node.encode(out);
@@ -243,6 +256,7 @@ impl<'a> Evidence<'a> {
                     (!reader.is_empty()).then(|| Standing::read(node.epoch, reader)).transpose()?;
                 Self::Anchor(Anchor::Node(SignedNode { standing, ..node }))
             }
+            20 => Self::Anchor(Anchor::Vouched(Arc::new(Vouch::decode(reader)?))),
             13 => Self::Standing(SignedHead::decode(reader)?),
             12 => Self::Anchor(Anchor::Shared(Arc::new(SharedPaths::read(reader)?))),
             5 => Self::Time { spread: reader.byte()?, proof: Box::new(TimeProof::decode(reader)?) },

@@ -144,7 +144,7 @@ impl Series {
             })?;
         self.is_ambiguous &= answers.is_empty();
         let never_traded = subscription.take_never_traded();
-        subscription.avoid_long_renewal(anchor.head().map_or(0, |signed| signed.head.lanes));
+        subscription.avoid_long_renewal(anchor.lanes().unwrap_or(0));
         if let Some(timetable) = self.irregular.as_deref() {
             let is_due = |answer: &&Answer| {
                 due.take_if(|due| *due == answer.epoch())

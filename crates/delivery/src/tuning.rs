@@ -53,6 +53,8 @@ pub const DEBT_PARTS: Nanos = 12;
 pub const STEP: Nanos = 245 * MS;
 /// Datagrams for changes to the queries, and nonces that a relay takes of one subscriber.
 pub const UNPROMPTED: Allowance = Allowance { per_second: 4.0, burst: 8.0 };
+/// The steps that nearly every failover takes at most. They avoid home's region and company, and relays that have lately failed.
+pub const QUICK_STEPS: u32 = 3;
 /// The steps that pass a run of bad relays. If half are bad, one subscriber in 250 draws so many in a row.
 pub const FIRST_STEPS: u32 = 8;
 /// What a round of relays that have no room should take, as far as the budget allows: with results to lose, and as a joiner.

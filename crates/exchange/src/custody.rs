@@ -153,6 +153,8 @@ async fn watch_for_stalls(node: &Recovery) {
         *custody.keeping_up.lock() = Some(keeping_up.map(|(relay, _)| relay).collect());
         let witnesses = node.relays.named();
         looks = if witnesses.is_majority(|it| custody.keeps_up(it)) { 0 } else { looks + 1 };
+        let awaited = witnesses.all().into_iter().filter(|it| looks > 0 && custody.lags(it));
+        outlet.server.set_awaited(awaited.map(|it| endpoint(&it).into()).collect());
         let stall = (looks >= STALL_LOOKS).then(|| {
             format!(
                 "trading needs most witnesses, and this node has no recent word of a sync from {}. Each must run with its \

@@ -275,6 +275,7 @@ impl Replica {
             let trades = std::mem::replace(&mut self.trades, Batch::new(next_seq));
             let (nonce_roots, mut checkpoint) = (std::mem::take(&mut self.nonce_roots), None);
             let (changed, mut amendments) = (self.ledger.lock().streams.take_changed(), Vec::new());
+            let repeated = self.ledger.lock().streams.take_repeated();
             if epoch.next() == page_end(first) {
                 amendments = self.ledger.lock().pending.end_page();
                 let ledger = self.ledger.lock().encode()?.into();
@@ -287,7 +288,7 @@ impl Replica {
                 format,
                 resumed,
                 trades,
-                streams: self.records_key.encrypt(&changed),
+                streams: self.records_key.encrypt(&changed, &repeated),
                 sources: self
                     .said
                     .close(&self.ledger.lock().sources, &self.feed, epoch)

@@ -19,7 +19,7 @@ use crate::agreement::MAX_UNAGREED_EPOCHS;
 use crate::clock::NO_TIME;
 use crate::command::{Command, Outcome, Stamped};
 use crate::consensus::{MAX_LOG_BYTES, Term};
-use crate::ledger::OpenEpoch;
+use crate::ledger::{Change, MAX_BEGAN_BYTES, MAX_RECORD_BYTES, OpenEpoch, RollCall};
 use crate::recovery::branch::RECOVERING;
 use crate::replica::page_end;
 use crate::shared::{Door, Shared};
@@ -66,16 +66,24 @@ const QUIET_RETRIES: u64 = 20;
 
 /// Sequences whenever this node leads, and otherwise keeps the reason in [`Shared::door`].
 pub(crate) async fn run(shared: &Shared) {
-    let stops = &Stops::new(shared.feed);
-    let (mut leader, mut retries) = (shared.consensus.leader(), 0);
+    let stops = Stops::new(shared.feed, shared.dialer.host.clone());
+    tokio::join!(stops.keep_watch(), sequence(shared, &stops));
+}
+
+async fn sequence(shared: &Shared, stops: &Stops) {
+    let (mut leader, mut retries, mut last) = (shared.consensus.leader(), 0, None);
+    let roll_call = &mut RollCall::default();
     loop {
         let known = *leader.borrow_and_update();
+        if std::mem::replace(&mut last, known) != known {
+            stops.note_election();
+        }
         let reason = match known {
             Some(id) if id == shared.id => tokio::select! {
                 biased;
                 _ = leader.changed() => continue,
                 () = shared.consensus.gives_way() => "this node is slow, and is handing over the lead".into(),
-                Err(reason) = Tenure::run(shared, stops) => reason,
+                Err(reason) = Tenure::run(shared, stops, roll_call) => reason,
             },
             Some(id) => format!("exchange-{id} leads"),
             None => "no leader is elected".into(),
@@ -135,7 +143,7 @@ fn held_bytes(rows: &Rows, note: &Note) -> usize {
 
 impl Tenure<'_> {
     /// Ends with the reason why this node cannot go on.
-    async fn run(shared: &Shared, stops: &Stops) -> Result<Infallible, String> {
+    async fn run(shared: &Shared, stops: &Stops, roll_call: &mut RollCall) -> Result<Infallible, String> {
         let open = || shared.ledger.lock().open;
         exchange_time(shared, open().epoch)?;
         let term = timeout(STUCK_TIME + commit_time(shared), shared.consensus.lead())
@@ -164,7 +172,11 @@ impl Tenure<'_> {
             }
             readings.mark_unchanged();
             let now_ns = exchange_time(shared, tenure.open.epoch)?;
+            let page_end_before = page_end(tenure.open.epoch);
             tenure.close_ended_epochs(now_ns, stops).await;
+            if tenure.open.epoch >= page_end_before {
+                tenure.call_roll(roll_call).await;
+            }
             let end_ns = tenure.end_ns();
             tenure.stamp(now_ns, &mut waiting);
             // Rows queue here only for their time. If they wait for room, so do the publishers.
@@ -232,6 +244,18 @@ impl Tenure<'_> {
             self.propose(Command::Seal { until }).await;
             (self.open, self.symbols) = (OpenEpoch::new(until), EpochSymbols::default());
             self.writers.clear();
+        }
+    }
+
+    /// Has the epoch that has just opened repeat how some streams began.
+    async fn call_roll(&mut self, roll_call: &mut RollCall) {
+        let began = {
+            let streams = &self.shared.ledger.lock().streams;
+            if streams.is_recorded() { roll_call.next(streams) } else { Vec::new() }
+        };
+        if !began.is_empty() {
+            self.open.reserve_records((began.len() * MAX_BEGAN_BYTES).div_ceil(MAX_RECORD_BYTES));
+            self.propose(Command::Streams(Change::Repeat(began))).await;
         }
     }
 

@@ -1,40 +1,90 @@
 //! Decides when a leader begins a [stint](tickproof_core::Stint), apart from a cold start.
 //!
 //! The [register](crate::register) stops members that were rolled back, unless witnesses went back with them. The log then looks as
-//! after any stop: its open epoch is an old one, which may have been signed already.
+//! after any stop: its open epoch is an old one, which may have been signed already. A machine that is rolled back with its
+//! memory never starts. It only finds that time has passed without it.
+//!
+//! An election counts as a stop too. The former leader may have closed the open epoch in its own log, with other trades, and a
+//! rollback could bring that log back.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tickproof_core::{Epoch, Feed};
+use tokio::time::sleep;
 
-/// A longer delay of the feed also counts as a stop, whatever its cause. An election takes far less.
+use crate::host::Host;
+
+/// A node that has missed more time than this takes that for a stop.
+const LONGEST_ABSENCE: Duration = Duration::from_secs(1);
+
+/// A longer delay of the feed also counts as a stop, whatever its cause.
 const LONGEST_DELAY: Duration = Duration::from_secs(5);
+
+const LOOK_EVERY: Duration = Duration::from_millis(50);
 
 /// What one process knows of the exchange's stops.
 pub(crate) struct Stops {
     feed: Feed,
-    started: Instant,
-    /// The first epoch that had not begun when it last noticed a stop.
-    resumed: Mutex<Epoch>,
+    host: Arc<dyn Host>,
+    seen: Mutex<Seen>,
+}
+
+struct Seen {
+    /// The last look at both clocks. Only the wall clock is sure to count a time in which the machine did not run.
+    look: (Instant, u64),
+    /// Since when the process has run under one leader, without an absence.
+    present_since: Instant,
+    /// The first epoch that had not begun when it last noticed a stop since then.
+    resumed: Epoch,
+}
+
+impl Seen {
+    fn starting_at(wall_ns: u64) -> Self {
+        Self { look: (Instant::now(), wall_ns), present_since: Instant::now(), resumed: Epoch(0) }
+    }
 }
 
 impl Stops {
-    pub(crate) fn new(feed: Feed) -> Self {
-        Self { feed, started: Instant::now(), resumed: Mutex::default() }
+    pub(crate) fn new(feed: Feed, host: Arc<dyn Host>) -> Self {
+        Self { feed, seen: Mutex::new(Seen::starting_at(host.wall_ns())), host }
+    }
+
+    /// Never returns.
+    pub(crate) async fn keep_watch(&self) {
+        loop {
+            self.look();
+            sleep(LOOK_EVERY).await;
+        }
+    }
+
+    /// Call when the lead has changed hands.
+    pub(crate) fn note_election(&self) {
+        *self.seen.lock() = Seen::starting_at(self.host.wall_ns());
+    }
+
+    fn look(&self) {
+        let (mut seen, wall_ns) = (self.seen.lock(), self.host.wall_ns());
+        let (then, then_ns) = std::mem::replace(&mut seen.look, (Instant::now(), wall_ns));
+        if then.elapsed().max(Duration::from_nanos(wall_ns.saturating_sub(then_ns))) > LONGEST_ABSENCE {
+            *seen = Seen::starting_at(wall_ns);
+        }
     }
 
     /// The epoch at which the exchange resumed, if it may have been stopped since `open` began. Every epoch of one
     /// outage gets the same answer, so that the outage makes one stint even if a proposal is lost. The log's newest stint has
     /// resumed at `logged`, and serves if a cold start has just begun it.
     pub(crate) fn resumed(&self, open: Epoch, logged: Epoch, now_ns: u64) -> Option<Epoch> {
-        let mut resumed = self.resumed.lock();
+        self.look();
+        let mut seen = self.seen.lock();
         let age = |epoch| Duration::from_nanos(now_ns.saturating_sub(self.feed.start_ns(epoch)));
-        let longest = self.started.elapsed().min(LONGEST_DELAY + Duration::from_nanos(self.feed.epoch_ns));
-        if open >= *resumed && age(open) > longest {
-            *resumed = if age(logged) <= longest { logged } else { self.feed.epoch_at(now_ns)?.next() };
+        let longest =
+            seen.present_since.elapsed().min(LONGEST_DELAY + Duration::from_nanos(self.feed.epoch_ns));
+        if open >= seen.resumed && age(open) > longest {
+            seen.resumed = if age(logged) <= longest { logged } else { self.feed.epoch_at(now_ns)?.next() };
         }
-        Some(*resumed).filter(|resumed| open < *resumed)
+        Some(seen.resumed).filter(|resumed| open < *resumed)
     }
 }
 
@@ -43,12 +93,14 @@ mod tests {
     use tickproof_core::{Digest, RootKey};
 
     use super::*;
+    use crate::host::RealHost;
 
     /// What a process of this age says as it closes each epoch during another.
     fn answers<const N: usize>(age: Duration, logged: u64, closings: [(u64, u64); N]) -> [Option<u64>; N] {
         let root_key = RootKey::new(&[1; 32]).public();
         let feed = Feed { id: Digest::default(), root_key, genesis_ns: 0, epoch_ns: 3_000_000_000 };
-        let stops = Stops { started: Instant::now() - age, ..Stops::new(feed) };
+        let stops = Stops::new(feed, Arc::new(RealHost));
+        stops.seen.lock().present_since -= age;
         closings
             .map(|(open, now)| Some(stops.resumed(Epoch(open), Epoch(logged), feed.start_ns(Epoch(now)))?.0))
     }
@@ -69,5 +121,18 @@ mod tests {
     fn the_stint_of_a_cold_start_serves_unless_it_is_from_before_the_process() {
         let answer = |age_s| answers(Duration::from_secs(age_s), 99, [(10, 100)]);
         assert_eq!([4, 0].map(answer), [[Some(99)], [Some(101)]]);
+    }
+
+    /// See `journal/bugs/restored-memory-begins-no-stint.md`.
+    #[test]
+    #[should_panic(expected = "no stint begins")]
+    fn known_issue_a_node_whose_memory_is_rolled_back_by_half_a_second_notices_that() {
+        let (root_key, epoch_ns) = (RootKey::new(&[1; 32]).public(), 100_000_000);
+        let stops =
+            Stops::new(Feed { id: Digest::default(), root_key, genesis_ns: 0, epoch_ns }, Arc::new(RealHost));
+        let past = Instant::now() - Duration::from_secs(10);
+        *stops.seen.lock() =
+            Seen { present_since: past, ..Seen::starting_at(RealHost.wall_ns() - 5 * epoch_ns) };
+        assert!(stops.resumed(Epoch(10), Epoch(0), 15 * epoch_ns).is_some(), "no stint begins");
     }
 }

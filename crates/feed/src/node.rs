@@ -50,6 +50,8 @@ pub(crate) struct Node {
     pub synced_by_callers: watch::Sender<BTreeMap<String, (std::time::Instant, Stored)>>,
     /// At an exchange node, what its log says that witnesses must keep.
     pub keepers: Mutex<Option<Keepers>>,
+    /// At an exchange node, the witnesses that acknowledgements are waiting for.
+    pub awaited: Mutex<Vec<String>>,
     /// At a relay of the operator's, the newest word of that, which it passes on.
     pub signed_kept: Mutex<Option<SignedKept>>,
     /// Held while it acts on one.
@@ -100,6 +102,7 @@ impl Node {
             held_by_callers: Mutex::default(),
             synced_by_callers: Default::default(),
             keepers: Mutex::default(),
+            awaited: Mutex::default(),
             signed_kept: Mutex::default(),
             obeying: Mutex::default(),
             stored: Default::default(),

@@ -36,6 +36,8 @@ pub struct Server {
     pub(crate) live: Background,
     /// Greets connections, and carries files and checkpoints.
     pub(crate) history: Background,
+    /// If that gives way, this serves the calls of the operator's relays.
+    _own_calls: Option<Background>,
 }
 
 impl Server {
@@ -84,7 +86,14 @@ impl Server {
         history.handle().spawn(async move { stored.roster.store().await });
         history.handle().spawn(scrub::run(node.clone()));
         history.handle().spawn(scrub::retry(node.clone()));
-        Ok(Self { door: Door::new(node.clone(), live.handle(), history.handle()), node, live, history })
+        let own_calls = history_gives_way.then(|| Background::start("feed-own-calls")).transpose()?;
+        let door = Door::new(
+            node.clone(),
+            live.handle(),
+            history.handle(),
+            own_calls.as_ref().unwrap_or(&history).handle(),
+        );
+        Ok(Self { door, node, live, history, _own_calls: own_calls })
     }
 
     /// Serves whoever connects to `listener`, and sends epochs from the UDP port of the same number.
@@ -182,6 +191,11 @@ impl Server {
     /// Says what the log has the witnesses keep. They are told under the key that signs the heads.
     pub fn set_keepers(&self, keepers: Keepers) {
         *self.node.keepers.lock() = Some(keepers);
+    }
+
+    /// Says which witnesses acknowledgements are waiting for. What those call for no longer gives way to other work.
+    pub fn set_awaited(&self, witnesses: Vec<String>) {
+        *self.node.awaited.lock() = witnesses;
     }
 
     /// Takes a list that verifies and is newer than its own.

@@ -1,6 +1,7 @@
 //! A market in which most symbols seldom trade comes to the same heads, however its work is spread.
 
 use tempfile::TempDir;
+use tickproof_core::codec::Encoded;
 use tickproof_core::*;
 use tickproof_forest::*;
 
@@ -9,6 +10,8 @@ const LISTED: u64 = 6000;
 const PAGES: u64 = 18;
 /// From a build that sealed every lane at the page's end, and made each digest singly.
 const LAST_HEAD: &str = "79c2b5c5f46d7052ba126d539d36a7e10a45b1c7fbca00ce0775e5682da84394";
+/// The digest of the first three pages' attestations.
+const ATTESTATIONS: &str = "73218e2572ee2de370e557c13d69daa191dc8d1c411125481c718c07c95e6877";
 
 fn mixed(number: u64) -> u64 {
     (number.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 29).wrapping_mul(0xbf58_476d_1ce4_e5b9) >> 16
@@ -65,4 +68,21 @@ fn heads_do_not_depend_on_how_much_is_worked_ahead() {
     }
     assert_eq!(format!("{:?}", idle.view().head()), LAST_HEAD);
     assert!(turns > 10 * PAGES, "only {turns} turns were worked ahead");
+}
+
+/// A relay serves no quotes if its build derives other bytes than the exchange's, such as by another shape or choice of movers.
+#[test]
+fn quotes_and_movers_are_those_that_release_0_6_0_signs() {
+    let (root, dir) = (RootKey::new(&[1; 32]), TempDir::new().unwrap());
+    let feed = Feed { id: Digest([2; 32]), root_key: root.public(), genesis_ns: 0, epoch_ns: 100_000_000 };
+    let delegation = root.delegate(&feed, 1, PublicKey::of(&[3; 32]), Epoch(0), Epoch::MAX);
+    let (signer, mut all) = (Signer::new(&[3; 32], delegation).unwrap(), Hasher::new(Tag::Body));
+    let (mut forest, mut trades) = (Forest::create(&dir, feed, Retention::FOR_EVER).unwrap(), 0);
+    for epoch in 0..3 * PAGE_EPOCHS {
+        let body = batch(epoch, trades + 1).index(&feed, Epoch(epoch));
+        let signed = forest.extend(body, Vec::new(), &signer).unwrap().latest().unwrap().clone();
+        all.put(&signed.attestation.as_ref().unwrap().to_bytes());
+        trades = signed.details.trade_count;
+    }
+    assert_eq!(format!("{:?}", all.finish()), ATTESTATIONS);
 }

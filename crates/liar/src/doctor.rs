@@ -16,6 +16,7 @@ use tickproof_forest::{Batch, PAGE_EPOCHS, Packing, Prover, Stream, View};
 
 use crate::graft::{graft, proof_of, splice};
 use crate::misreport::Misreported;
+use crate::quoted::split_quoted;
 use crate::{Misreport, Mode};
 
 /// Views kept to fork from, and so the most epochs that a lie reaches back.
@@ -113,7 +114,12 @@ impl Doctor {
             // Under the genuine signature the root gives it away, and under the fork's own, the key.
             let mut frames = Vec::new();
             Evidence::Delegation(genuine.latest()?.delegation).encode(&mut frames);
-            let is_grafted = victim.mode == Mode::Swap || self.rng.random_bool(0.75);
+            let is_alike = |one: &[u8], other: &[u8]| {
+                let [one, other] = [one, other].map(|it| split_quoted(it).map(|(_, paths)| paths.is_empty()));
+                one == other
+            };
+            let is_grafted =
+                victim.mode == Mode::Swap || self.rng.random_bool(0.75) && is_alike(&honest, &lie);
             let spliced = splice(proof_of(&honest)?, proof_of(&lie)?)
                 .filter(|_| victim.mode != Mode::Swap && self.rng.random_bool(0.5));
             frames.extend(if is_grafted {
@@ -194,7 +200,8 @@ impl Doctor {
     }
 
     fn prove(&mut self, view: &View, victim: &Victim, plan: &Plan) -> Option<Vec<u8>> {
-        let (mut stream, mut frame) = (Stream::new(plan.clone(), victim.cursor).ok()?, Vec::new());
+        let stream = Stream::new(plan.clone(), victim.cursor).ok()?;
+        let (mut stream, mut frame) = (stream.reading_quotes(victim.cursor.is_quoted()), Vec::new());
         let packing = Packing { budget_bytes: 16 << 10, delegation: false };
         (self.prover.bundle(view, [(victim.id, &mut stream)], packing, &mut frame).updates > 0)
             .then_some(frame)

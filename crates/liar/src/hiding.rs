@@ -22,6 +22,9 @@ pub(crate) fn hide_lapses(mut evidence: &[u8], says_kept_up: bool) -> Option<Vec
             Evidence::Anchor(Anchor::Head(signed)) | Evidence::Standing(signed) => {
                 hide(&mut signed.head.standing)
             }
+            Evidence::Anchor(Anchor::Vouched(vouch)) => {
+                hide(&mut std::sync::Arc::make_mut(vouch).signed.standing)
+            }
             Evidence::Time { proof, .. } => hide(&mut proof.head.head.standing),
             Evidence::Anchor(Anchor::Shared(_)) => {
                 let paths = &mut Reader::new(&frame[1..]);

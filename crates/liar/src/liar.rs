@@ -9,6 +9,7 @@ use foldhash::fast::FixedState;
 use rand::prelude::*;
 use tickproof_core::evidence::split_frame;
 use tickproof_core::proof::plan::Plan;
+use tickproof_core::query::Filter;
 use tickproof_core::{Cursor, Epoch};
 use tickproof_delivery::relay::Declined;
 use tickproof_forest::{Packing, Prover, Stream, View};
@@ -17,6 +18,7 @@ use tickproof_proving::Tamper;
 
 use crate::graft::{graft, proof_of};
 use crate::hiding::hide_lapses;
+use crate::quoted::{false_movers, false_quote};
 use crate::{Doctor, Mode, Orders, Victim};
 
 /// How long each subscription is served honestly, so that the lie comes in mid-stream.
@@ -130,9 +132,10 @@ impl Liar {
 
     /// The genuine bundle of the same subscription from the edge `known`.
     fn prove_from(&mut self, id: u32, stream: &Stream, known: u64, end: u64) -> Option<Vec<u8>> {
-        let Cursor { first, held, .. } = stream.cursor();
+        let ours @ Cursor { first, held, .. } = stream.cursor();
         let cursor = stream.plan().schedule(first).cursor(known, held && known > first.0);
-        self.prove(id, &mut Stream::new(stream.plan().clone(), cursor).ok()?, end)
+        let cursor = if ours.is_quoted() && known > first.0 { cursor.quoted() } else { cursor };
+        self.prove(id, &mut stream.anew_at(cursor).ok()?, end)
     }
 
     /// What is sent in the place of the `honest` bundle, which moved `stream` on from `before`.
@@ -150,6 +153,13 @@ impl Liar {
         let other = match mode {
             Mode::Replay => self.prove_from(id, stream, known.checked_sub(stream.plan().step)?, known)?,
             Mode::Skip => self.prove_from(id, stream, known + 1, end).unwrap_or_default(),
+            Mode::FalseQuote => return false_quote(honest),
+            Mode::FalseMovers => {
+                let is_alert =
+                    stream.plan().takes_quotes() && stream.plan().filter.price != Filter::ALL.price;
+                let may_build = stream.reads_quotes() && (before.held || before.is_quoted());
+                return false_movers(self.views.back().filter(|_| is_alert && may_build)?, id, before.known);
+            }
             Mode::Garbage => {
                 let noise: Vec<u8> = (&mut self.random).random_iter().take(honest.len()).collect();
                 return if is_bare { Some(noise) } else { graft(honest, &noise) };

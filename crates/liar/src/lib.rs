@@ -7,6 +7,7 @@ mod liar;
 mod misreport;
 mod mode;
 mod orders;
+mod quoted;
 
 pub use doctor::{Doctor, Victim};
 pub use liar::Liar;

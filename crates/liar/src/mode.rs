@@ -49,6 +49,10 @@ pub enum Mode {
     Queue,
     /// While the feed's publishers are behind, says that they have kept up, or poses as a relay that knows nothing of them.
     HideLag,
+    /// Adds a trade to a quote, and is honest in updates that have none.
+    FalseQuote,
+    /// Tells each alert that no price has moved, whatever has traded, and is honest to other queries.
+    FalseMovers,
 }
 
 impl Mode {
@@ -65,6 +69,9 @@ impl Mode {
         Self::Garbage,
         Self::Any,
     ];
+
+    /// The modes that lie only about quotes or movers. Those of [`Self::ALL`] lie by quotes too, to a subscriber that holds some.
+    pub const QUOTED: [Self; 2] = [Self::FalseQuote, Self::FalseMovers];
 
     /// The modes that are honest until something happens at the exchange.
     pub const LURKING: [Self; 1] = [Self::HideLag];
@@ -96,6 +103,8 @@ impl fmt::Display for Mode {
             Self::FeignLate => f.pad("feign-late"),
             Self::OldList => f.pad("old-list"),
             Self::HideLag => f.pad("hide-lag"),
+            Self::FalseQuote => f.pad("false-quote"),
+            Self::FalseMovers => f.pad("false-movers"),
             _ => f.pad(&format!("{self:?}").to_lowercase()),
         }
     }
@@ -105,7 +114,7 @@ impl FromStr for Mode {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
-        let modes = || Self::ALL.into_iter().chain(Self::TRICKS).chain(Self::LURKING);
+        let modes = || Self::ALL.into_iter().chain(Self::QUOTED).chain(Self::TRICKS).chain(Self::LURKING);
         modes().find(|mode| mode.to_string() == text).ok_or_else(|| {
             let names = modes().map(|mode| mode.to_string()).collect::<Vec<_>>().join(", ");
             format!("{text:?} is no lying mode; the modes are {names}")

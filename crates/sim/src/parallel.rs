@@ -1,7 +1,29 @@
 //! Runs several worlds at once.
 
-use std::sync::Mutex;
+use std::sync::{Condvar, Mutex};
 use std::thread;
+
+/// How many cores are taken. Tests that run side by side would otherwise each keep a world in memory for every core.
+static TAKEN: (Mutex<usize>, Condvar) = (Mutex::new(0), Condvar::new());
+
+/// A thread's right to run worlds.
+struct Core;
+
+impl Core {
+    fn take(cores: usize) -> Self {
+        let (taken, freed) = &TAKEN;
+        let taken = taken.lock().expect("counting does not panic");
+        *freed.wait_while(taken, |taken| *taken >= cores).expect("counting does not panic") += 1;
+        Self
+    }
+}
+
+impl Drop for Core {
+    fn drop(&mut self) {
+        *TAKEN.0.lock().expect("counting does not panic") -= 1;
+        TAKEN.1.notify_one();
+    }
+}
 
 /// Has the oracle and the forest work on this thread from now on. Other worlds use the other cores.
 pub(crate) fn keep_to_this_thread() {
@@ -12,7 +34,7 @@ pub(crate) fn keep_to_this_thread() {
     }
 }
 
-/// The outcomes of `run` for each of `inputs`, in their order, from a thread for each core.
+/// The outcomes of `run` for each of `inputs`, in their order, from a thread for each core. `run` must not call it again.
 ///
 /// A thread of rayon's would start another world on its own stack whenever one waited for the forest or the oracle.
 pub fn in_parallel<I: Send, O: Send>(
@@ -21,9 +43,12 @@ pub fn in_parallel<I: Send, O: Send>(
 ) -> Vec<O> {
     let inputs = Mutex::new(Vec::from_iter(inputs).into_iter().enumerate());
     let next = || inputs.lock().expect("taking an input does not panic").next();
-    let work = || Vec::from_iter(std::iter::from_fn(next).map(|(place, input)| (place, run(input))));
+    let cores = thread::available_parallelism().map_or(1, usize::from);
+    let work = || {
+        let _core = Core::take(cores);
+        Vec::from_iter(std::iter::from_fn(next).map(|(place, input)| (place, run(input))))
+    };
     let mut outcomes: Vec<_> = thread::scope(|scope| {
-        let cores = thread::available_parallelism().map_or(1, usize::from);
         let threads: Vec<_> = (0..cores).map(|_| scope.spawn(work)).collect();
         threads
             .into_iter()

@@ -88,34 +88,76 @@ impl Quote<'_> {
 ///
 /// After the number of bars with trades comes the *tick*: the greatest common divisor of their prices' distances from
 /// the last price. Each bar then has how many ticks it adds above and below the one before, and where it opens.
+#[inline]
 pub fn put_bars(bars: &Bars, totals: &Totals, out: &mut Vec<u8>) {
-    let (mut bits, bars) = (BitWriter { out, used: u8::BITS }, bars.iter().flatten());
-    bits.put(bars.clone().count() as u64, COUNT_BITS);
-    if bars.clone().next().is_none() {
-        return;
+    let (mut bits, count) = (BitWriter { out, pending: 0, used: 0 }, bars.iter().flatten().count());
+    bits.put(count as u64, COUNT_BITS);
+    if count == 0 {
+        return bits.finish();
     }
-    let prices = bars.clone().flat_map(|bar| [bar.high, bar.low, bar.open]);
-    let tick = prices.fold(0, |tick, price| gcd(tick, price.0.abs_diff(totals.close.0)));
-    bits.put_number(tick / totals.scale.price_unit().cast_unsigned());
-    let ticks = |one: Price, other: Price| one.0.abs_diff(other.0) / tick;
-    let (mut high, mut low, mut span) = (totals.close, totals.close, 0);
-    for bar in bars.filter(|_| tick > 0) {
-        let (up, down) = (ticks(bar.high, high), ticks(bar.low, low));
-        (high, low, span) = (bar.high, bar.low, span + up + down);
-        bits.put_number(up);
-        bits.put_number(down);
-        bits.put(ticks(bar.open, low), width(span));
+    // A node does this for most lanes in every epoch. So it works in the scale's units, and a missing bar is all zeros.
+    let (close, unit) = (totals.close, Divisor::of(totals.scale.price_unit().cast_unsigned()));
+    let distances = bars.map(|bar| {
+        let Bar { open, high, low } = bar.unwrap_or(Bar { open: close, high: close, low: close });
+        [(high, close), (close, low), (open, low)].map(|(one, other)| unit.into(one.0.abs_diff(other.0)))
+    });
+    let tick = common_divisor(distances.as_flattened());
+    bits.put_number(tick);
+    if tick > 0 {
+        let (tick, mut above, mut below) = (Divisor::of(tick), 0, 0);
+        for distances in &distances[HORIZONS.len() - count..] {
+            let [high, low, open] = distances.map(|distance| tick.into(distance));
+            bits.put_number(high - std::mem::replace(&mut above, high));
+            bits.put_number(low - std::mem::replace(&mut below, low));
+            bits.put(open, width(high + low));
+        }
+    }
+    bits.finish();
+}
+
+/// Divides its multiples with a multiplication.
+#[derive(Clone, Copy)]
+struct Divisor {
+    twos: u32,
+    /// That of its odd part, modulo 2<sup>64</sup>.
+    inverse: u64,
+}
+
+impl Divisor {
+    /// Each step of Newton's method doubles the bits that are right, and the first guess has five.
+    #[inline]
+    fn of(number: u64) -> Self {
+        let odd = number >> number.trailing_zeros();
+        let step = |inverse: u64, _| inverse.wrapping_mul(2_u64.wrapping_sub(odd.wrapping_mul(inverse)));
+        Self { twos: number.trailing_zeros(), inverse: (0..4).fold(odd.wrapping_mul(3) ^ 2, step) }
+    }
+
+    #[inline]
+    fn into(self, multiple: u64) -> u64 {
+        (multiple >> self.twos).wrapping_mul(self.inverse)
     }
 }
 
-fn gcd(mut divisor: u64, mut other: u64) -> u64 {
-    while divisor > 0 {
-        (divisor, other) = (other % divisor, divisor);
+/// The greatest, or 0 if all the numbers are.
+#[inline]
+fn common_divisor(numbers: &[u64]) -> u64 {
+    // The least but for zeros is usually the answer.
+    let mut divisor =
+        numbers.iter().fold(u64::MAX, |least, it| least.min(it.wrapping_sub(1))).wrapping_add(1);
+    for number in numbers {
+        let mut other = *number;
+        if divisor <= 1 {
+            break;
+        }
+        while other % divisor > 0 {
+            (divisor, other) = (other % divisor, divisor);
+        }
     }
-    other
+    divisor
 }
 
 /// How many bits it takes to write any number up to `most`.
+#[inline]
 fn width(most: u64) -> u32 {
     u64::BITS - most.leading_zeros()
 }
@@ -123,31 +165,39 @@ fn width(most: u64) -> u32 {
 /// Fills each byte from its lowest bit.
 struct BitWriter<'a> {
     out: &'a mut Vec<u8>,
-    /// Of the last byte.
+    /// The bits that are not yet in `out`, and how many they are: less than all.
+    pending: u64,
     used: u32,
 }
 
 impl BitWriter<'_> {
     #[inline]
-    fn put(&mut self, mut value: u64, mut bits: u32) {
-        while bits > 0 {
-            if self.used == u8::BITS {
-                self.out.push(0);
-                self.used = 0;
-            }
-            let taken = bits.min(u8::BITS - self.used);
-            *self.out.last_mut().expect("it has a byte") |= (value as u8) << self.used;
-            (value, bits, self.used) = (value >> taken, bits - taken, self.used + taken);
+    fn put(&mut self, value: u64, bits: u32) {
+        self.pending |= value << self.used;
+        if self.used + bits >= u64::BITS {
+            self.out.extend_from_slice(&self.pending.to_le_bytes());
+            self.pending = value.unbounded_shr(u64::BITS - self.used);
         }
+        self.used = (self.used + bits) % u64::BITS;
     }
 
     /// A zero for each bit of its width, and then its bits with the highest, which is a one, first.
     #[inline]
     fn put_number(&mut self, number: u64) {
-        let below = width(number).saturating_sub(1);
-        self.put(0, width(number));
-        self.put(1, 1);
-        self.put(number & ((1 << below) - 1), below);
+        let (zeros, below) = (width(number), width(number >> 1));
+        let rest = (number & ((1 << below) - 1)) << 1 | 1;
+        if zeros <= u32::BITS {
+            return self.put(rest << zeros, zeros + 1 + below);
+        }
+        self.put(0, zeros);
+        self.put(rest, 1 + below);
+    }
+
+    #[inline]
+    fn finish(self) {
+        let end = self.out.len() + self.used.div_ceil(u8::BITS) as usize;
+        self.out.extend_from_slice(&self.pending.to_le_bytes());
+        self.out.truncate(end);
     }
 }
 

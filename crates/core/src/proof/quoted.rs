@@ -8,7 +8,7 @@ use super::plan::Plan;
 use super::quote::{HORIZONS, Quote, Salt, Short};
 use super::schedule::Schedule;
 use super::stats::Stats;
-use super::totals::Totals;
+use super::totals::{Depth, Totals};
 use crate::codec::{Encoded, Malformed, Put, Reader};
 use crate::query::{Bounds, Overlap};
 use crate::{Epoch, Feed, Qty, Standing, Stint, Tag};
@@ -155,6 +155,18 @@ impl<'a> Entry<'a> {
             return Err(Malformed("an empty tail"));
         }
         Ok(Self { id, epochs: code >> 2, by_movers: code & 2 == 2, tail })
+    }
+}
+
+impl Quote<'_> {
+    /// Appends it as a leaf of the frame that builds on nothing.
+    pub fn put_whole(&self, out: &mut Vec<u8>) {
+        out.put_varint(0);
+        self.name.put(out);
+        out.put_blob(self.next.as_bytes());
+        out.put_varint(self.amended_at);
+        self.totals.put_change(&Totals::ZERO, Depth::Turnover, out);
+        out.put_blob(self.bars);
     }
 }
 

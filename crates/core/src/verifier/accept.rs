@@ -126,14 +126,14 @@ impl Verifier {
             // It ended the first window of a running start. No rewrite can undo what the application never had.
             series.subscription_mut().into_iter().for_each(|it| it.follow_mark(unseen.mark().back_at(None)));
         }
-        let under_head = series.subscription_mut().zip(anchor.head());
-        let has_left_board =
-            under_head.is_some_and(|(it, signed)| it.leave_needless_board(signed.head.lanes));
+        let under_head = series.subscription_mut().zip(anchor.lanes());
+        let has_left_board = under_head.is_some_and(|(it, lanes)| it.leave_needless_board(lanes));
         if let Some(recorder) = self.recorder.as_mut().filter(|_| !query.is_check()) {
             let grant = self.keyring.grant(anchor.serial(), anchor.epoch()).expect("it has just verified");
             recorder.update(*grant, anchor, *update);
         }
-        if !symbols.is_empty() {
+        // They may have traded since an old head.
+        if !symbols.is_empty() && !matches!(anchor, Anchor::Vouched(_)) {
             self.queue.push(Event::NeverTraded { query, symbols });
         }
         self.saw_standing(anchor.epoch(), anchor.standing(), now);

@@ -93,13 +93,7 @@ impl Quoted {
             out.put_varint(0);
             for leaf in leaves {
                 out.extend_from_slice(&self.bytes[std::mem::replace(&mut copied, leaf.bars.end)..leaf.start]);
-                let Quote { name, next, totals, amended_at, bars } = self.quote(leaf);
-                out.put_varint(0);
-                name.put(out);
-                out.put_blob(next.as_bytes());
-                out.put_varint(amended_at);
-                totals.put_change(&Totals::ZERO, Depth::Turnover, out);
-                out.put_blob(bars);
+                self.quote(leaf).put_whole(out);
             }
             out.extend_from_slice(&self.bytes[copied..]);
         });

@@ -11,6 +11,8 @@ use crate::{Digest, Epoch, Head, Keyring, Rejection, SignedNode, Standing, Stint
 /// What an update rests on. A head's signature has been checked, and a node's is checked here.
 pub(crate) enum Root<'a> {
     Head(&'a Head),
+    /// An old head, with the stint that has [vouched](crate::Vouch) for it.
+    Vouched(&'a Head, Stint),
     Shared(&'a SharedPaths),
     Node(&'a SignedNode, &'a mut Keyring),
 }
@@ -19,7 +21,7 @@ impl<'a> Root<'a> {
     /// The head, unless only a node is signed.
     pub fn head(&self) -> Option<&'a Head> {
         match *self {
-            Self::Head(head) => Some(head),
+            Self::Head(head) | Self::Vouched(head, _) => Some(head),
             Self::Shared(shared) => Some(&shared.signed().head),
             Self::Node(..) => None,
         }
@@ -28,7 +30,7 @@ impl<'a> Root<'a> {
     /// The epoch that is signed.
     pub fn epoch(&self) -> Epoch {
         match self {
-            Self::Head(head) => head.epoch,
+            Self::Head(head) | Self::Vouched(head, _) => head.epoch,
             Self::Shared(shared) => shared.signed().head.epoch,
             Self::Node(node, _) => node.epoch,
         }
@@ -37,7 +39,7 @@ impl<'a> Root<'a> {
     /// The key that signs it.
     pub fn serial(&self) -> u32 {
         match self {
-            Self::Head(head) => head.serial,
+            Self::Head(head) | Self::Vouched(head, _) => head.serial,
             Self::Shared(shared) => shared.signed().head.serial,
             Self::Node(node, _) => node.serial,
         }
@@ -55,6 +57,7 @@ impl<'a> Root<'a> {
     pub fn stint(&self, siblings: &[Digest]) -> Stint {
         let stamped = match self {
             Self::Shared(shared) => shared.stint,
+            Self::Vouched(_, stint) => Some(*stint),
             _ => siblings.last().and_then(|last| Stint::from_stamp(&last.0)),
         };
         stamped.unwrap_or_default()
@@ -105,7 +108,7 @@ impl<'a> Root<'a> {
             if all { Ok(top) } else { Err(Rejection::Shape("a leaf has no path")) }
         };
         match self {
-            Self::Head(head) if top()? == head.directory => Ok(()),
+            Self::Head(head) | Self::Vouched(head, _) if top()? == head.directory => Ok(()),
             Self::Shared(shared) if leaves.iter().all(|leaf| shared.holds(leaf)) => Ok(()),
             // The signature cannot tell which of the two is false.
             Self::Node(node, keyring) => keyring.verify_node(node, &top()?).map_err(|rejection| {

@@ -329,6 +329,10 @@ impl Subscription {
                 None,
             ),
             Anchor::Quoted(frame) => self.slide_quoted(keyring, frame, update),
+            Anchor::Vouched(vouch) => {
+                let head = vouch.verify(keyring)?;
+                self.advance(*keyring.feed(), &mut Root::Vouched(&head, vouch.stint), update, None)
+            }
             Anchor::Node(node) => self.advance(*keyring.feed(), &mut Root::Node(node, keyring), update, None),
         }
     }

@@ -12,12 +12,15 @@ use crate::properties::for_markets;
 use crate::world::{Client, World, bundle, offer_bundle, take_bundles};
 
 /// Serves one subscriber from views at random distances from `head` on, with failovers and budgets, and checks it.
+/// Most subscribers read quotes, and some of their relays send none.
 pub fn serve_at_random(rng: &mut StdRng, clients: &mut [Client<'_>], mut head: u64) {
-    let world = clients[0].world;
+    let (world, reads_quotes) = (clients[0].world, clients[0].first.0 % 3 < 2);
+    clients.iter_mut().for_each(|client| client.read_quotes(reads_quotes));
     while head < world.last() {
         head = (head + *[1, 1, 1, 1, 2, 3, 9, 40, 130].choose(rng).unwrap()).min(world.last());
         if rng.random_bool(0.2) {
             clients.iter_mut().for_each(Client::fail_over);
+            clients.iter_mut().for_each(|client| client.read_quotes(reads_quotes && head % 5 < 4));
         }
         take_bundles(&world.views[head as usize], clients, *[0, 700, 40_000].choose(rng).unwrap());
     }

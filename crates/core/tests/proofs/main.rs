@@ -34,6 +34,7 @@ mod parts;
 mod places;
 mod prefixes;
 mod properties;
+mod quoted_bundles;
 mod random;
 mod recordings;
 mod retention;

@@ -120,7 +120,7 @@ fn no_anchor_verifies_with_its_standing_left_out_or_changed() {
         for standing in [None, Some(kept_up)] {
             let (mut lie, mut frames) = (anchor.clone(), Vec::new());
             match &mut lie {
-                Anchor::Quoted(_) => unreachable!("its streams read no quotes"),
+                Anchor::Quoted(_) | Anchor::Vouched(_) => unreachable!("its streams read neither"),
                 Anchor::Node(node) => (node.standing, kinds[0]) = (standing, kinds[0] + 1),
                 Anchor::Head(signed) => (signed.head.standing, kinds[1]) = (standing, kinds[1] + 1),
                 Anchor::Shared(_) => unreachable!("one update shares no paths"),

@@ -4,7 +4,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use tempfile::TempDir;
-use tickproof_core::evidence::{Bundle, Claim, Evidence, MAX_FRAME_BYTES, Method, Update, split_frame};
+use tickproof_core::evidence::{
+    Anchor, Bundle, Claim, Evidence, MAX_FRAME_BYTES, Method, Update, split_frame,
+};
 use tickproof_core::proof::stats::Stats;
 use tickproof_core::{
     Amendment, Answer, Epoch, Feed, Format, Keyring, Price, PublicKey, Qty, Rejection, RootKey, Seq, Signer,
@@ -245,6 +247,9 @@ pub fn offer_bundle(
 ) -> Result<(), Rejection> {
     for claim in Bundle::new(bundle) {
         let Claim::Update { anchor, update, .. } = claim? else { continue };
+        if let Anchor::Quoted(frame) = &anchor {
+            frame.restore(|id| Some(&clients.get(id as usize)?.subscription));
+        }
         let client = clients.get_mut(update.id as usize).ok_or(Rejection::Shape("no such query"))?;
         let outcome = client.subscription.accept(keyring, &anchor, &update);
         client.note(&update, outcome)?;
@@ -276,7 +281,13 @@ pub fn take_bundles(view: &View, clients: &mut [Client<'_>], budget_bytes: usize
 impl Client<'_> {
     /// Moves to a relay that knows only the cursor.
     pub fn fail_over(&mut self) {
-        self.stream = Stream::new(self.stream.plan().clone(), self.subscription.cursor()).unwrap();
+        let stream = Stream::new(self.stream.plan().clone(), self.subscription.cursor()).unwrap();
+        self.stream = stream.reading_quotes(self.stream.reads_quotes());
+    }
+
+    /// Has its relay send quotes from now on, or none.
+    pub fn read_quotes(&mut self, reads_quotes: bool) {
+        self.stream = self.stream.clone().reading_quotes(reads_quotes);
     }
 
     /// Whether its next update may be by tables, which end only at a result.

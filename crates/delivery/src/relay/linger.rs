@@ -2,6 +2,8 @@
 //!
 //! The update before says that it may, or the subscriber would take the silence for a loss. See `journal/linger.md`.
 
+use std::collections::VecDeque;
+
 use tickproof_core::{Epoch, MS, NEVER, Nanos, SECOND};
 use tickproof_protocol::Revision;
 
@@ -9,61 +11,65 @@ use super::lease::Lease;
 use super::send::Due;
 use super::{Relay, Source};
 
-/// A result that lingers must still arrive this soon after its epoch's end: the 250 ms of a punctual one, less the time
-/// to verify it.
-const ARRIVAL: Nanos = 240 * MS;
-/// The memory of a late turn fades by one part in this many of the time that passes, so that it outlasts a page.
-const FADING: Nanos = 100;
+/// An epoch whose results linger must be followed by the next this soon after its end, half a round trip included. That
+/// leaves 25 ms of a punctual result's 250, in which they go first of all updates and are verified.
+const ARRIVAL: Nanos = 225 * MS;
+/// The epochs whose ages are remembered, and how many of them may have come too late. Each makes half of one epoch's
+/// lingering results late, so that stays under 1% of them.
+const AGES: (usize, usize) = (128, 2);
 /// The loss of a change is noticed an epoch later if it could have lingered, so results must have been the same for this long.
 const CALM: Nanos = 2 * SECOND;
-/// A path that loses packets needs its time for repairs. One that loses 1% seldom goes this long without a loss.
+/// A path that loses packets needs its time for repairs. One that loses 1% seldom goes this long between two losses.
 const LOSS_MEMORY: Nanos = 60 * SECOND;
+/// Losses that follow each other within this time are one outage, which says nothing of the path afterwards.
+const OUTAGE: Nanos = 3 * SECOND;
 
-/// How long after their epoch's end the turns of leases that could linger come.
+/// How long after their ends the epochs come. The relay's own queue does not count: to stop lingering would lengthen it.
 #[derive(Default)]
-pub(super) struct Lateness {
-    /// When the newest epoch ended, if the driver's clock can be believed.
-    ended_at: Option<Nanos>,
-    /// The greatest of late, and when that was.
-    peak: (Nanos, Nanos),
+pub(super) struct Ages {
+    /// Of the last epochs that followed a prompt one, so that an outage counts once.
+    recent: VecDeque<Nanos>,
+    /// How long a path may take, for this epoch's results to linger.
+    spare: Option<Nanos>,
+    was_prompt: bool,
 }
 
-impl Lateness {
-    /// Takes in a turn, and returns the greatest lateness of late.
-    fn note(&mut self, now: Nanos) -> Option<Nanos> {
-        let (peak, at) = self.peak;
-        let (late, faded) = (now - self.ended_at?, peak - (now - at) / FADING);
-        if late > faded {
-            // After an outage nothing is gained by remembering all of it.
-            self.peak = (late.min(ARRIVAL), now);
-        }
-        Some(late.max(faded))
-    }
-}
-
-/// What one lease knows of that.
+/// What one lease knows of lingering.
 pub(super) struct Lingering {
     /// The epoch whose results its subscriber has been told may wait.
     epoch: Option<Epoch>,
+    /// Whether results are waiting.
+    pub is_waiting: bool,
     not_before: Nanos,
+    lost_at: Nanos,
 }
 
 impl Lingering {
     pub fn new(now: Nanos) -> Self {
-        Self { epoch: None, not_before: now + CALM }
+        Self { epoch: None, is_waiting: false, not_before: now + CALM, lost_at: -NEVER }
     }
 
     /// Notes a request for a repair.
     pub fn note_loss(&mut self, now: Nanos) {
-        self.not_before = now + LOSS_MEMORY;
+        if (OUTAGE..LOSS_MEMORY).contains(&(now - std::mem::replace(&mut self.lost_at, now))) {
+            self.not_before = now + LOSS_MEMORY;
+        }
     }
 }
 
 impl<S: Source> Relay<S> {
     /// Says how long ago the source's newest epoch ended, by the machine's own clock. Without that nothing lingers.
-    pub fn handle_age(&mut self, age: Nanos, now: Nanos) {
+    pub fn handle_age(&mut self, age: Nanos) {
+        let (Ages { recent, spare, was_prompt }, most) = (&mut self.ages, ARRIVAL - self.epoch);
+        if std::mem::replace(was_prompt, age <= most) {
+            recent.truncate(AGES.0 - 1);
+            recent.push_front(age);
+        }
+        let mut sorted = Vec::from_iter(recent.iter().copied());
+        sorted.sort_unstable();
+        let usual = sorted.iter().rev().nth(AGES.1).map_or(NEVER, |usual| age.max(*usual));
         // A clock that puts the end in the future is slow, by an unknown time.
-        self.lateness.ended_at = (age >= 0).then_some(now - age);
+        *spare = Some(most - usual).filter(|spare| *spare >= 0 && age >= 0);
     }
 
     /// Whether a lease's due results wait for the next epoch. If not, `due` says whether those of the next may.
@@ -72,6 +78,7 @@ impl<S: Source> Relay<S> {
         let (lease, end) = (&mut self.leases[due.slot as usize], self.queues.end());
         let Lease { queries, marks, lingering, .. } = lease;
         let was_told = lingering.epoch.take().map(Epoch::next) == Some(end) && self.frames.is_empty();
+        lingering.is_waiting = false;
         let mut owed = queries.iter_mut().filter(|query| query.due < end).peekable();
         if owed.peek().is_none() || lease.revision < Revision::SOURCES {
             return false;
@@ -89,15 +96,16 @@ impl<S: Source> Relay<S> {
         if !(was_told || (end.0 + lease.birth) % 2 == 1) || now < lingering.not_before {
             return false;
         }
-        let spare = self.lateness.note(now).map_or(-NEVER, |late| ARRIVAL - self.epoch - late);
+        let Some(spare) = self.ages.spare else { return false };
         let Some(round_trip) = marks.baseline else {
-            due.wants_mark |= spare > 0 && marks.is_due(1, 0, now);
+            due.wants_mark |= marks.is_due(1, 0, now);
             return false;
         };
         if round_trip / 2 > spare {
             return false;
         } else if was_told {
             queries.iter_mut().for_each(|query| query.due = query.due.max(end));
+            lingering.is_waiting = true;
         } else {
             (lingering.epoch, due.advice.lingers) = (Some(end), true);
         }

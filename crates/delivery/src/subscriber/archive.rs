@@ -5,8 +5,7 @@ use std::sync::Arc;
 use tickproof_core::Nanos;
 
 use super::Subscriber;
-use super::contact::Role;
-use super::query::Tracked;
+use super::state::{Role, Tracked};
 use crate::tuning::FIRST_STEPS;
 
 /// The archive has one turn after this many of the list's, so that one relay's word sends nobody there.
@@ -40,9 +39,8 @@ impl Subscriber {
         let archive = self.relays.known().archive()?;
         self.contacts.iter().position(|it| {
             it.role == Role::Candidate
-                && it.relay == *archive
-                && it.cookie_since.is_some()
-                && !it.has_lease
+                && it.relay() == archive
+                && it.link.awaits_cookie()
                 && it.ticket.is_none()
         })
     }

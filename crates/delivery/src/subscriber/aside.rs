@@ -8,37 +8,7 @@ use std::mem::swap;
 use tickproof_core::Nanos;
 
 use super::Subscriber;
-use super::budget::Budget;
-use super::query::{AtHome, Tracked};
-use super::search::Search;
-use crate::tuning::LONGEST_WAIT;
-
-/// The search that does not have the turn, with its budget and its repairs and pulls at home.
-#[derive(Debug, Default)]
-pub(super) struct Resting {
-    search: Search,
-    budget: Budget,
-    repairs: u32,
-    pulls: u8,
-}
-
-/// Which queries the search is for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Turn {
-    /// None is set aside.
-    All,
-    /// Those that are not set aside.
-    Others,
-    Aside,
-}
-
-impl Turn {
-    /// Whether the search has to look at `query`.
-    #[inline]
-    pub fn heeds(self, query: &Tracked) -> bool {
-        self != Self::Others || !query.is_aside
-    }
-}
+use super::state::{AtHome, Turn};
 
 impl Subscriber {
     /// Sets a query aside, unless no other would be left. Whatever was tried in vain for earlier ones may help it.
@@ -48,22 +18,21 @@ impl Subscriber {
             self.queries[index].is_aside = true;
             self.give_turn(Turn::Others);
             let resting = self.resting.get_or_insert_default();
-            (resting.search, resting.repairs) = Default::default();
+            resting.search.end();
+            resting.repairs = 0;
         }
     }
 
     /// Call for a result that is on time. If home keeps sending those, what it leaves late is in trouble of its own.
     #[inline]
     pub(super) fn note_punctual(&mut self, now: Nanos) {
-        if self.search.noticed_at.is_some() && self.turn != Turn::Aside {
-            let since = *self.search.punctual_since.get_or_insert(now);
-            if now - since > LONGEST_WAIT {
-                let timetable = self.timetable(now);
-                self.search.punctual_since = None;
-                for index in 0..self.queries.len() {
-                    if self.queries[index].late_at(timetable) < since {
-                        self.set_aside(index);
-                    }
+        if self.turn != Turn::Aside
+            && let Some(since) = self.search.note_punctual(now)
+        {
+            let timetable = self.timetable(now);
+            for index in 0..self.queries.len() {
+                if self.queries[index].late_at(timetable) < since {
+                    self.set_aside(index);
                 }
             }
         }
@@ -94,7 +63,7 @@ impl Subscriber {
         if (std::mem::replace(&mut self.turn, turn) == Turn::Aside) != (turn == Turn::Aside) {
             let resting = self.resting.get_or_insert_default();
             swap(&mut self.search, &mut resting.search);
-            swap(&mut self.budget, &mut resting.budget);
+
             swap(&mut self.home.repairs, &mut resting.repairs);
             swap(&mut self.home.pulls, &mut resting.pulls);
         }

@@ -1,17 +1,17 @@
-//! Decides whose fault it is that something does not verify.
+//! Decides whose fault it is that something does not verify, and bounds what a relay can have checked in vain.
 //!
 //! Anyone on the path can damage a train, so a bad one counts as a loss. If its repair is bad too, the relay is asked by
 //! stream, and judged by that. If it takes no connection, it is avoided and not blamed.
 
-use tickproof_core::evidence::{Claim, Method};
-use tickproof_core::{Event, NEVER, Nanos, QueryId, Rejection, Timeline};
+use tickproof_core::evidence::{Claim, Method, Place};
+use tickproof_core::{Event, Nanos, QueryId, Rejection, Timeline};
 
 use super::Subscriber;
-use super::contact::{Role, Transport};
-use super::pace::No;
-use super::query::AtHome;
 use super::receive::Origin;
-use crate::tuning::{LEASE, MARGIN};
+use super::search::No;
+use super::state::{AtHome, BadTrain, Role};
+use super::transport::Transport;
+use crate::tuning::{FREE_FAILURES, MARGIN, WASTE, WASTED_FRAME_BYTES, WASTED_UPDATE_BYTES};
 
 fn is_for_want_of_key(rejection: Rejection) -> bool {
     matches!(rejection, Rejection::UnknownKey(_) | Rejection::KeyOutsideSpan(..))
@@ -37,7 +37,7 @@ impl Subscriber {
         let contact = &self.contacts[origin.contact];
         if origin.transport == Transport::Stream {
             self.leave(origin.contact, "a query has begun anew since it was asked", now);
-        } else if contact.role == Role::Home && contact.transport == Transport::Datagrams {
+        } else if contact.role == Role::Home && contact.link.transport() == Transport::Datagrams {
             self.count_as_lost(origin.contact, now);
         }
     }
@@ -55,26 +55,17 @@ impl Subscriber {
             return self.leave(origin.contact, "it is behind a change of key", now);
         } else if origin.transport == Transport::Stream {
             return self.blame(origin.contact, rejection, now);
-        } else if contact.transport == Transport::Stream || contact.role.is_only_pinged() {
+        } else if contact.link.transport() == Transport::Stream || contact.role.is_only_pinged() {
             return;
         }
         if contact.role == Role::Home {
-            self.search.pace.end_hold(now);
+            self.search.end_hold(now);
         }
-        let (due, is_repair) = (
-            self.queries.iter().map(|query| query.due).min().flatten(),
-            contact.failed_under != contact.counter,
-        );
-        // The train with a new key can be lost any number of times, and any number under the old one can come late.
-        // And a loss that has been mended is over.
-        if is_repair && (is_excused || due > contact.failed_before) {
-            contact.failed_at = -NEVER;
-        }
-        if now - contact.failed_at >= LEASE {
-            (contact.failed_at, contact.failed_under, contact.failed_before) = (now, contact.counter, due);
-            self.count_as_lost(origin.contact, now);
-        } else if is_repair {
-            self.suspect(origin.contact, rejection, now);
+        let due = self.queries.iter().map(|query| query.due).min().flatten();
+        match contact.note_bad_train(due, is_excused, now) {
+            BadTrain::Lost => self.count_as_lost(origin.contact, now),
+            BadTrain::Expected => {}
+            BadTrain::Repeated => self.suspect(origin.contact, rejection, now),
         }
     }
 
@@ -97,32 +88,55 @@ impl Subscriber {
         if !matches!(contact.role, Role::Home | Role::Candidate) {
             return self.dismiss(index, now);
         }
-        let has_spoken = contact.has_spoken();
-        (contact.transport, contact.suspicion) = (Transport::Stream, (!has_spoken).then(|| rejection.into()));
+        contact.link.give_up_datagrams();
+        contact.faults.suspicion = (!contact.link.has_spoken()).then(|| rejection.into());
         if contact.role == Role::Home {
             self.update_home(now);
             self.plan_placement(now);
-        } else if contact.link.is_none() {
+        } else if !contact.link.has_stream() {
             self.ask_by_stream(index, now);
         }
     }
 
     /// Call when a contact's connection has failed, or has had its time. Says whether that has settled a suspicion.
     pub(super) fn uphold_suspicion(&mut self, contact: usize, now: Nanos) -> bool {
-        let Some(rejection) = self.contacts[contact].suspicion.take() else { return false };
+        let Some(rejection) = self.contacts[contact].faults.suspicion.take() else { return false };
         let reason = format!("it takes no connection, and its datagrams are false or damaged: {rejection}");
         self.shun(contact, None, &reason, now);
         true
     }
 
     fn blame(&mut self, contact: usize, rejection: Rejection, now: Nanos) {
-        self.verifier.notify(Event::Rejected { relay: self.contacts[contact].relay.clone(), rejection });
+        self.verifier.notify(Event::Rejected { relay: self.contacts[contact].relay().clone(), rejection });
         self.shun(contact, Some(rejection), &rejection.to_string(), now);
     }
 
     fn shun(&mut self, contact: usize, lie: Option<Rejection>, reason: &str, now: Nanos) {
-        self.relays.shun(&self.contacts[contact].relay, lie, now);
+        self.relays.shun(self.contacts[contact].relay(), lie, now);
         self.note_no(contact, No::Itself, now);
         self.leave(contact, reason, now);
+    }
+
+    pub(super) fn count_useless_frame(&mut self, contact: usize, length: usize, now: Nanos) {
+        self.waste(contact, (length as f64).min(WASTE.burst / 2.0) + WASTED_FRAME_BYTES as f64, now);
+    }
+
+    /// Call for an update that is neither taken nor rejected. One that `was_at_cursor` may have cost as much as a true one,
+    /// however short it is.
+    pub(super) fn count_failure(&mut self, contact: usize, place: &Place, was_at_cursor: bool, now: Nanos) {
+        let query = self.find(place.query).filter(|_| was_at_cursor).map(|index| &mut self.queries[index]);
+        let is_repeated = query.is_some_and(|query| {
+            query.failures = query.failures.saturating_add(1);
+            query.failures > FREE_FAILURES
+        });
+        self.waste(contact, if is_repeated { WASTE.burst / 4.0 } else { WASTED_UPDATE_BYTES as f64 }, now);
+    }
+
+    fn waste(&mut self, contact: usize, bytes: f64, now: Nanos) {
+        let waste = &mut self.contacts[contact].faults.waste;
+        waste.spend(WASTE, bytes, now);
+        if waste.ready_at(WASTE, 0.0) > now {
+            self.leave(contact, "it sends far more than the queries need", now);
+        }
     }
 }

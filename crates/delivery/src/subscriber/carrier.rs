@@ -3,31 +3,26 @@
 //! There a large piece makes the other results late, so another relay wins them. The old home then becomes the *carrier*:
 //! it keeps its stream, or its trains where no stream opens, for the first windows alone. The search goes on as if it were home, so it can hold nothing up.
 
-use tickproof_core::{NEVER, Nanos, SECOND};
+use tickproof_core::{Nanos, SECOND};
 use tickproof_protocol::Request;
 
 use super::Subscriber;
-use super::contact::{Role, Transport};
-use super::query::{AtHome, Tracked};
+use super::state::{AtHome, Role};
+use super::transport::Transport;
 use crate::tuning::{HEARING, SLOWEST_PIECE_BYTES_PER_SECOND};
-
-impl Tracked {
-    /// Until when a piece of its first window counts as under way on a stream.
-    pub fn piece_comes_until(&self) -> Nanos {
-        if self.is_joining { self.large_until.max(self.trains_until) } else { -NEVER }
-    }
-}
 
 impl Subscriber {
     pub(super) fn carrier(&self) -> Option<usize> {
-        self.contacts.iter().position(|contact| contact.role == Role::Carrier)
+        self.contacts.find(Role::Carrier)
     }
 
     /// Call when a contact has brought so many bytes of a frame or a train that is not whole. On a stream, its first windows
     /// then count as large, since a train from another relay would move the cursor from under their piece.
     pub(super) fn note_part(&mut self, contact: usize, transport: Transport, bytes: usize, now: Nanos) {
         let place = match self.contacts[contact].role {
-            Role::Home if self.was_served() || self.contacts[contact].has_lease => AtHome::Asked(transport),
+            Role::Home if self.scene(now).was_served() || self.contacts[contact].link.has_lease() => {
+                AtHome::Asked(transport)
+            }
             Role::Carrier => AtHome::Carried,
             _ => return,
         };
@@ -35,7 +30,7 @@ impl Subscriber {
         for query in self.queries.iter_mut().filter(|query| query.is_joining && query.at_home == place) {
             let until = match transport {
                 Transport::Stream => &mut query.large_until,
-                Transport::Datagrams if self.lacks_streams.is_some() => &mut query.trains_until,
+                Transport::Datagrams if self.transports.lacks_streams() => &mut query.trains_until,
                 Transport::Datagrams => continue,
             };
             *until = ((*until).max(now) + earned).min(now + HEARING);
@@ -44,7 +39,7 @@ impl Subscriber {
 
     /// Lets go of home, whose place `winner` takes. It stays as the carrier of the pieces that it is sending.
     pub(super) fn relieve_home(&mut self, home: usize, winner: usize, now: Nanos) {
-        let has_stream = self.contacts[home].has_spoken();
+        let has_stream = self.contacts[home].link.has_spoken();
         self.end_try(has_stream, now);
         let place = AtHome::Asked(if has_stream { Transport::Stream } else { Transport::Datagrams });
         let (winner, served) =
@@ -84,7 +79,7 @@ impl Subscriber {
         }
         for query in self.queries.iter_mut().filter(|query| query.at_home == AtHome::Carried) {
             (query.at_home, query.streamed_until) =
-                (AtHome::Unasked, self.lacks_streams.is_none().then_some(now));
+                (AtHome::Unasked, (!self.transports.lacks_streams()).then_some(now));
         }
         (self.has_carrier, self.home.is_outdated) = (false, true);
     }

@@ -7,16 +7,14 @@ use tickproof_core::{Nanos, QueryId};
 use tickproof_protocol::Request;
 
 use super::Subscriber;
-use super::contact::Transport;
-use super::query::AtHome;
-use crate::tuning::{
-    ANSWER_TIME, FIRST_WINDOW_TRAINS, HEARING, LONGEST_WAIT, PATIENT, PIECE_TIME, TRAIN_BYTES,
-};
+use super::state::AtHome;
+use super::transport::Transport;
+use crate::tuning::{ANSWER_TIME, FIRST_WINDOW_TRAINS, HEARING, LONGEST_WAIT, PIECE_TIME, TRAIN_BYTES};
 
 impl Subscriber {
     /// Call after home's train with this `bundle`, if more is to come. Each query is weighed once.
     pub(super) fn weigh_first_windows(&mut self, home: usize, bundle: &[u8], now: Nanos) {
-        let round_trip = self.contacts[home].round_trip as f64;
+        let round_trip = self.contacts[home].link.round_trip() as f64;
         for index in 0..self.queries.len() {
             let query = &self.queries[index];
             if query.is_joining
@@ -53,19 +51,18 @@ impl Subscriber {
     /// Moves a query to home's stream, and says so. It returns unless that opens within `patience`.
     /// Once one has not, queries stay on their trains, and a connection is only tried beside those now and then.
     pub(super) fn try_stream(&mut self, home: usize, index: usize, patience: Nanos, now: Nanos) -> bool {
-        let Some(try_at) = self.lacks_streams else {
+        if !self.transports.lacks_streams() {
             let query = &mut self.queries[index];
             query.streamed_until.get_or_insert(now);
             (query.was_weighed, query.tries_stream) = (true, true);
             (self.home.is_outdated, self.home.trains_again_at) = (true, Some(now + patience));
             return true;
-        };
-        if now >= try_at && self.contacts[home].link.is_none() {
-            let mut frames = self.open_link(home, now);
+        }
+        if !self.contacts[home].link.has_stream() && self.transports.take_try(now) {
+            let mut frames = self.contacts[home].link.open(&mut self.outbox, now);
             Request::Ping(0).encode_frame(&mut frames);
             self.write(home, frames);
-            (self.lacks_streams, self.home.trains_again_at) =
-                (Some(now + PATIENT.longest), Some(now + HEARING));
+            self.home.trains_again_at = Some(now + HEARING);
         }
         false
     }
@@ -78,7 +75,7 @@ impl Subscriber {
         }
         self.home.is_outdated = true;
         if !has_spoken {
-            self.lacks_streams.get_or_insert(now);
+            self.transports.note_no_stream(now);
         }
         for query in &mut self.queries {
             let was_moved = std::mem::take(&mut query.tries_stream);

@@ -143,3 +143,17 @@ pub struct Counts {
     /// Packets that nothing prompted, where a connection counts when it opens and when it closes.
     pub unprompted: u64,
 }
+
+/// The retired keys and the list of relays that a subscriber has verified.
+#[derive(Clone, Debug)]
+pub struct Knowledge {
+    pub(super) lowest_serial: u32,
+    pub(super) relays: KnownRelays,
+}
+
+impl Knowledge {
+    /// The relays.
+    pub fn relays(&self) -> &KnownRelays {
+        &self.relays
+    }
+}

@@ -1,18 +1,18 @@
 //! Makes requests.
 
+use std::sync::Arc;
+
 use rand::Rng;
 use tickproof_core::{Epoch, Nanos, QueryId};
 use tickproof_protocol::{
-    Cookie, Entry, FeedPrefix, Holes, Intent, PREAMBLE, Request, Revision, SAFE_DATAGRAM_BYTES, Want,
+    Cookie, Entry, FeedPrefix, Holes, Intent, Request, Revision, SAFE_DATAGRAM_BYTES, Tag, Want,
 };
 
-use super::contact::{Connection, Role, Transport};
-use super::query::{AtHome, Tracked};
-use super::{Action, LinkId, Subscriber};
+use super::Subscriber;
+use super::state::{AtHome, Contact, Role, Tracked};
+use super::transport::{Link, Transport};
+use crate::secret;
 use crate::tuning::LONGEST_WAIT;
-
-/// A damaged cookie draws another. A relay that sends more in a row only wants to draw packets.
-const MAX_COOKIES: u8 = 3;
 
 /// What is left of a datagram for queries.
 pub(super) struct Room(usize);
@@ -33,7 +33,9 @@ impl Room {
 impl Subscriber {
     /// Asks a relay other than home for its queries.
     pub(super) fn ask(&mut self, contact: usize, now: Nanos) {
-        if self.contacts[contact].transport == Transport::Stream || self.contacts[contact].link.is_some() {
+        if self.contacts[contact].link.transport() == Transport::Stream
+            || self.contacts[contact].link.has_stream()
+        {
             self.ask_by_stream(contact, now);
         } else {
             self.send_want(contact, None, now);
@@ -67,23 +69,16 @@ impl Subscriber {
             self.contacts[index].asked.clone()
         };
         // Without the holes of a train that is still coming, the relay would start it again.
-        let names_holes = self.contacts[index].partial.as_ref().is_some_and(|partial| {
-            partial.is_due(now) || self.entries(index, &ids, None, now).iter().any(|entry| entry.lacking)
-        });
-        let (is_probe, contact) = (self.needs_stream(index, now), &mut self.contacts[index]);
-        // A kept cookie could open a new lease unnoticed, whose trains would have the numbers of the old one's.
-        let (repeats, cookie) =
-            (cookie.is_some(), cookie.or(contact.cookie.filter(|_| contact.partial.is_none())));
-        let holes = contact.partial.as_mut().filter(|_| names_holes).map(|partial| partial.ask(now));
-        contact.cookies = if cookie.is_some() { contact.cookies + 1 } else { 0 };
-        (contact.counter, contact.cookie_since) =
-            (contact.counter + 1, (contact.cookies < MAX_COOKIES).then_some(now));
-        contact.has_lease |= cookie.is_some();
+        let link = &self.contacts[index].link;
+        let names_holes = link.train_comes_until(now).is_none()
+            || self.entries(index, &ids, None, now).iter().any(|entry| entry.lacking);
+        let (is_probe, repeats) = (self.needs_stream(index, now), cookie.is_some());
+        let (cookie, holes) = self.contacts[index].link.begin_want(cookie, names_holes, now);
         let header = Want { cookie, holes, ..self.header(index, &ids, repeats, now) };
         let entries = if is_probe { Vec::new() } else { self.entries(index, &ids, holes, now) };
         let is_lacking = entries.iter().any(|entry| entry.lacking);
-        let bytes = Request::Want(Want { entries, ..header }).to_datagram(self.contacts[index].tag);
-        self.actions.push_back(Action::Datagram { relay: self.contacts[index].relay.clone(), bytes });
+        let datagram = self.contacts[index].link.datagram(&Request::Want(Want { entries, ..header }));
+        self.outbox.push(datagram);
         if is_home {
             (self.home.is_confused, self.home.asked_at) = (false, now);
             if is_lacking {
@@ -98,11 +93,11 @@ impl Subscriber {
     /// Writes `frames` to the contact's stream, and then Wants for these queries. Opens the stream if there is none.
     pub(super) fn write_wants(&mut self, index: usize, mut frames: Vec<u8>, ids: &[QueryId], now: Nanos) {
         let mut header = self.header(index, ids, false, now);
-        if self.contacts[index].link.is_none() {
-            frames = self.open_link(index, now);
+        if !self.contacts[index].link.has_stream() {
+            frames = self.contacts[index].link.open(&mut self.outbox, now);
             let contact = &self.contacts[index];
             // It has been admitted, by datagram.
-            if contact.has_lease || self.home.has_served && contact.role == Role::Home {
+            if contact.link.has_lease() || self.home.has_served && contact.role == Role::Home {
                 header.intent = Intent::Resume;
             }
         }
@@ -124,49 +119,29 @@ impl Subscriber {
         self.write(index, frames);
     }
 
-    /// Opens the contact's stream, and returns what the first write must start with.
-    pub(super) fn open_link(&mut self, index: usize, now: Nanos) -> Vec<u8> {
-        self.numbers += 1;
-        let link =
-            Connection { id: LinkId(self.numbers), inbox: Vec::new(), opened_at: now, has_spoken: false };
-        self.actions.push_back(Action::Connect { link: link.id, relay: self.contacts[index].relay.clone() });
-        self.contacts[index].link = Some(Box::new(link));
-        PREAMBLE.to_vec()
-    }
-
     /// Sends a request that needs no answer.
     pub(super) fn tell(&mut self, contact: usize, transport: Transport, request: &Request<'_>) {
-        if transport == Transport::Stream {
-            let mut frame = Vec::new();
-            request.encode_frame(&mut frame);
-            self.write(contact, frame);
-        } else {
-            let contact = &self.contacts[contact];
-            self.actions.push_back(Action::Datagram {
-                relay: contact.relay.clone(),
-                bytes: request.to_datagram(contact.tag),
-            });
-        }
+        self.contacts[contact].link.tell(transport, request, &mut self.outbox);
     }
 
-    /// Ends the contact's lease by datagram, if it may have one.
+    pub(super) fn write(&mut self, contact: usize, bytes: Vec<u8>) {
+        self.contacts[contact].link.write(bytes, &mut self.outbox);
+    }
+
     pub(super) fn say_bye(&mut self, contact: usize) {
-        (self.contacts[contact].partial, self.contacts[contact].cookie_since) = (None, None);
-        if std::mem::take(&mut self.contacts[contact].has_lease) {
-            self.tell(contact, Transport::Datagrams, &Request::Bye);
-        }
+        self.contacts[contact].link.say_bye(&mut self.outbox);
     }
 
     pub(super) fn close_link(&mut self, contact: usize) {
-        self.contacts[contact].suspicion = None;
-        self.actions.extend(self.contacts[contact].link.take().map(|link| Action::Close { link: link.id }));
+        self.contacts[contact].faults.suspicion = None;
+        self.contacts[contact].link.close(&mut self.outbox);
     }
 
     /// Tells a contact to stop. It keeps its place, so that others' places hold, and a suspect its connection.
     pub(super) fn dismiss(&mut self, contact: usize, now: Nanos) {
         self.note_dismissal(contact, now);
         self.say_bye(contact);
-        if self.contacts[contact].suspicion.is_none() {
+        if self.contacts[contact].faults.suspicion.is_none() {
             self.close_link(contact);
         }
         let contact = &mut self.contacts[contact];
@@ -175,18 +150,14 @@ impl Subscriber {
     }
 
     pub(super) fn drop_contact(&mut self, contact: usize) {
-        self.contacts[contact].has_lease = self.contacts[contact].is_owed_bye();
+        // A trial sends nothing more, and soon runs out. A Bye for each would let relays that answer and then withhold halve
+        // a search's pace.
+        if self.contacts[contact].is_on_trial() {
+            self.contacts[contact].link.forget_lease();
+        }
         self.dismiss(contact, 0);
         self.close_link(contact);
         self.contacts.remove(contact);
-        if self.contacts.len() <= 1 {
-            self.contacts.shrink_to_fit();
-        }
-    }
-
-    pub(super) fn write(&mut self, contact: usize, bytes: Vec<u8>) {
-        self.actions
-            .extend(self.contacts[contact].link.as_ref().map(|link| Action::Send { link: link.id, bytes }));
     }
 
     /// A Want for `ids`, without them. One that answers a cookie repeats the nonce of the one that drew it, if any.
@@ -216,7 +187,7 @@ impl Subscriber {
         let asked = ids.iter().filter_map(|query| self.find(*query)).map(|index| &self.queries[index]);
         let is_new = self.queries.iter().all(|query| query.is_joining && query.starts_now);
         Want {
-            counter: self.contacts[contact].counter,
+            counter: self.contacts[contact].link.counter(),
             feed: FeedPrefix::of(self.verifier.keyring().feed()),
             intent: match role {
                 Role::Rival => Intent::Race,
@@ -255,10 +226,23 @@ impl Subscriber {
             let lacking = is_candidate || holes.is_some() || query.has_gap || query.late_at(timetable) <= now;
             let cursor = self.verifier.progress(*id)?.cursor;
             let (parsed, is_eager) =
-                (self.verifier.query(*id)?, query.is_eager || self.contacts[contact].is_far());
+                (self.verifier.query(*id)?, query.is_eager || self.contacts[contact].link.is_far());
             let text = if is_eager { parsed.eager_text() } else { parsed.sent_text() };
             Some(Entry { id: id.0, lacking, cursor, text })
         };
         ids.iter().filter_map(entry).collect()
+    }
+
+    pub(super) fn add_contact(
+        &mut self,
+        relay: Arc<str>,
+        role: Role,
+        transport: Transport,
+        now: Nanos,
+    ) -> usize {
+        self.contacts.least_promising(now).inspect(|worst| self.drop_contact(*worst));
+        let tag = Tag(u64::from_le_bytes(secret::derive(&self.seed, "tag", self.outbox.new_number().into())));
+        let link = Link::new(relay, transport, tag, self.contacts.round_trip());
+        self.contacts.add(Contact::new(link, role, self.lowest_serial(), now))
     }
 }

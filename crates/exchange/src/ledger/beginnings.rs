@@ -22,6 +22,15 @@ impl Beginnings {
         }
     }
 
+    pub(super) fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    /// All from `first` on, in order.
+    pub(super) fn from(&self, first: (Beginning, u32)) -> impl Iterator<Item = (Beginning, u32)> {
+        self.0.range(first..).copied()
+    }
+
     pub(super) fn has_unnamed(&self) -> bool {
         self.0.iter().any(|(_, stream)| *stream == UNNAMED)
     }

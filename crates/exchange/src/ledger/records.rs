@@ -7,6 +7,7 @@ use tickproof_core::Epoch;
 use tickproof_publisher::protocol::Summary;
 
 use super::places::Place;
+use super::roll_call::{Began, MAX_BEGAN_BYTES};
 use super::streams::Streams;
 use crate::vault::{Secret, cipher};
 
@@ -60,12 +61,17 @@ impl Streams {
         }
     }
 
-    /// How many streams the open epoch has changed.
+    /// For how many records the open epoch needs room.
     pub(crate) fn changed_count(&self) -> usize {
-        self.changed.len()
+        self.changed.len() + (self.repeated.len() * MAX_BEGAN_BYTES).div_ceil(MAX_RECORD_BYTES)
     }
 
-    /// Their records, as it closes.
+    /// What it repeats, as it closes.
+    pub(crate) fn take_repeated(&mut self) -> Vec<Began> {
+        std::mem::take(&mut self.repeated)
+    }
+
+    /// The records of the streams that it has changed, likewise.
     pub(crate) fn take_changed(&mut self) -> Vec<Record> {
         std::mem::take(&mut self.changed).into_values().collect()
     }
@@ -87,11 +93,13 @@ impl RecordsKey {
     }
 
     /// Gives nothing for no records. Every member must build the same body, so the nonce comes from the records themselves.
-    pub(crate) fn encrypt(&self, records: &[Record]) -> Vec<u8> {
-        if records.is_empty() {
-            return Vec::new();
-        }
-        let mut bytes = postcard::to_stdvec(records).expect("a vector takes any length");
+    pub(crate) fn encrypt(&self, records: &[Record], repeated: &[Began]) -> Vec<u8> {
+        let encoded = match (records, repeated) {
+            ([], []) => return Vec::new(),
+            (_, []) => postcard::to_stdvec(records),
+            both => postcard::to_stdvec(&both),
+        };
+        let mut bytes = encoded.expect("a vector takes any length");
         let nonce = *hmac::sign(&self.nonces, &bytes).as_ref().first_chunk().expect("a tag is longer");
         self.cipher
             .seal_in_place_append_tag(Nonce::assume_unique_for_key(nonce), Aad::empty(), &mut bytes)
@@ -99,11 +107,12 @@ impl RecordsKey {
         [&nonce[..], &bytes].concat()
     }
 
-    pub(crate) fn decrypt(&self, encrypted: &[u8]) -> Option<Vec<Record>> {
+    pub(crate) fn decrypt(&self, encrypted: &[u8]) -> Option<(Vec<Record>, Vec<Began>)> {
         let (nonce, rest) = encrypted.split_first_chunk::<NONCE_LEN>()?;
         let mut bytes = rest.to_vec();
         let plain = self.cipher.open_in_place(Nonce::assume_unique_for_key(*nonce), Aad::empty(), &mut bytes);
-        postcard::from_bytes(plain.ok()?).ok()
+        let (records, rest) = postcard::take_from_bytes(plain.ok()?).ok()?;
+        Some((records, if rest.is_empty() { Vec::new() } else { postcard::from_bytes(rest).ok()? }))
     }
 }
 
@@ -115,9 +124,9 @@ mod tests {
     fn records_are_encrypted_alike_by_every_member_and_show_nothing_without_the_key() {
         let (vault_key, records) =
             (Secret::random(), [Record { stream: "monday".into(), ..Record::default() }]);
-        let encrypted = RecordsKey::new(&vault_key).encrypt(&records);
-        assert_eq!(RecordsKey::new(&vault_key).encrypt(&records), encrypted);
-        assert_eq!(RecordsKey::new(&vault_key).decrypt(&encrypted).unwrap(), records);
+        let encrypted = RecordsKey::new(&vault_key).encrypt(&records, &[]);
+        assert_eq!(RecordsKey::new(&vault_key).encrypt(&records, &[]), encrypted);
+        assert_eq!(RecordsKey::new(&vault_key).decrypt(&encrypted).unwrap(), (records.into(), Vec::new()));
         assert_eq!(RecordsKey::new(&Secret::random()).decrypt(&encrypted), None);
         assert!(!encrypted.windows(6).any(|bytes| bytes == b"monday"));
     }

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use tickproof_core::Epoch;
 
 use super::records::{Names, Record};
+use super::roll_call::Began;
 use super::streams::Streams;
 
 /// What recoveries have done to the streams.
@@ -46,6 +47,8 @@ pub(crate) enum Finding {
     Gap,
     /// Streams may be opened again.
     End,
+    /// An epoch has [repeated](super::roll_call) this. A stream that lay in a gap is known in no other way.
+    Began(Began),
 }
 
 impl Lost {
@@ -92,6 +95,7 @@ impl Streams {
             || earlier.is_some_and(|it| it.is_blind);
         self.restores.lost = Some(Lost { index, epochs: start..epochs.end, is_blind, has_gap: false });
         self.changed.clear();
+        self.repeated.clear();
     }
 
     /// Revokes every publisher, since the entries that were lost may have revoked any of them. Returns their names.
@@ -134,6 +138,9 @@ impl Streams {
                 Finding::Gap => {
                     self.revoked.values_mut().for_each(|revoked| revoked.forget_all());
                     (lost.has_gap, self.restores.is_whole) = (true, Some(false));
+                }
+                Finding::Began((publisher, (beginning, stream))) => {
+                    self.beginnings.entry(publisher).or_default().add(beginning, stream)
                 }
                 Finding::End => return Ok(()),
             }

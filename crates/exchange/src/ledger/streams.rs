@@ -13,6 +13,7 @@ use super::places::Place;
 use super::records::{Names, Record};
 use super::restores::{Finding, Restores};
 use super::revoked::{OldRevoked, Revoked};
+use super::roll_call::Began;
 use super::twins::Twins;
 
 /// Publishers at one time. With the limits below, it bounds the replicated state.
@@ -45,6 +46,8 @@ pub(crate) enum Change {
     Inherit { publisher: u64, writer: u64, record: Box<Record> },
     /// See [`Streams::restore`].
     Restore { index: u64, findings: Vec<Finding> },
+    /// Has the open epoch's body [repeat](super::roll_call) these.
+    Repeat(Vec<Began>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -102,6 +105,9 @@ pub(crate) struct Streams {
     /// Those of the open epoch. There are none at a page's end, so no snapshot holds them.
     #[serde(skip)]
     pub(super) changed: BTreeMap<Names, Record>,
+    /// Likewise, what that epoch repeats.
+    #[serde(skip)]
+    pub(super) repeated: Vec<Began>,
 }
 
 /// What the leader tells publishers. It decides nothing when the log is applied, since a node that started
@@ -177,6 +183,10 @@ impl Streams {
             Change::Record => self.record_from(open.next()),
             Change::Inherit { publisher, writer, record } => self.inherit(publisher, writer, *record)?,
             Change::Restore { index, findings } => self.restore(index, findings)?,
+            Change::Repeat(began) if self.recorded_from.is_some_and(|first| first <= open) => {
+                self.repeated = began
+            }
+            Change::Repeat(_) => {}
         }
         Ok(())
     }

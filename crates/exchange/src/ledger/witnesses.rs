@@ -51,6 +51,13 @@ impl Witnesses {
         self.sets().all(|set| 2 * set.iter().filter(|witness| holds(witness)).count() > set.len())
     }
 
+    /// Those that a recovery must hear, if its log has these and the operator's folder has `recorded` some. The folder records
+    /// a change only once that has finished, and most of the new set then hold all that the former had confirmed.
+    pub(crate) fn beside(&self, recorded: &Self) -> Vec<Self> {
+        let is_replaced = recorded.changed_ms > self.changed_ms;
+        (!is_replaced).then_some(self).into_iter().chain([recorded]).cloned().collect()
+    }
+
     /// The entry that finishes a change.
     pub fn settled(&self) -> Self {
         Self { former: None, ..self.clone() }

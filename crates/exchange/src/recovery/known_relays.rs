@@ -61,9 +61,14 @@ impl KnownRelays {
             .unwrap_or_else(|| self.first.clone())
     }
 
-    /// Those, and the plan's, which a restored log may not know of.
+    /// Each set of which a majority may hold the newest acknowledged trade.
+    pub(crate) fn witness_sets(&self) -> Vec<Witnesses> {
+        let named = self.named();
+        self.plan().map_or_else(|| vec![named.clone()], |plan| named.beside(&plan.witnesses))
+    }
+
     fn witnesses(&self) -> impl Iterator<Item = String> {
-        self.named().all().into_iter().chain(self.plan().into_iter().flat_map(|plan| plan.witnesses.clone()))
+        self.witness_sets().into_iter().flat_map(|set| set.all())
     }
 
     pub(crate) fn is_witness(&self, relay: &str) -> bool {
@@ -78,8 +83,14 @@ impl KnownRelays {
     /// The listed relays, the plan's and the operator's own, whether or not they are given up.
     pub(crate) fn all(&self) -> BTreeSet<String> {
         let planned = self.plan().into_iter().flat_map(|plan| plan.relays.clone());
-        let all =
-            self.witnesses().chain(self.outlet.server.relays()).chain(planned).chain(self.upstreams.clone());
+        let all = self
+            .named()
+            .all()
+            .into_iter()
+            .chain(self.witnesses())
+            .chain(self.outlet.server.relays())
+            .chain(planned)
+            .chain(self.upstreams.clone());
         let mut seen = BTreeSet::new();
         all.filter(|relay| seen.insert(endpoint(relay).to_owned())).collect()
     }

@@ -58,10 +58,13 @@ async fn restore(shared: &Shared) -> Result<()> {
     let (index, wanted) = (lost.index, Arc::new(()));
     let is_wanted = Arc::downgrade(&wanted);
     let read = move || {
-        let mut missing = BTreeSet::new();
+        let (mut missing, mut began) = (BTreeSet::new(), BTreeSet::new());
         let records_of = |epoch: Epoch| match is_wanted.upgrade().map(|_| view.epoch(epoch))? {
             Ok(signed) => match signed.body.streams() {
-                Some(encrypted) => key.decrypt(encrypted),
+                Some(encrypted) => key.decrypt(encrypted).map(|(records, repeated)| {
+                    began.extend(repeated);
+                    records
+                }),
                 None => (!signed.body.has_trades()).then(Vec::new),
             },
             Err(Unavailable::Missing(id)) => {
@@ -70,7 +73,11 @@ async fn restore(shared: &Shared) -> Result<()> {
             }
             Err(Unavailable::Expired) => None,
         };
-        (lost.read(ahead, records_of), missing)
+        let findings = lost.read(ahead, records_of);
+        if !findings.contains(&Finding::Gap) {
+            began.clear();
+        }
+        (Vec::from_iter(began.into_iter().map(Finding::Began).chain(findings)), missing)
     };
     let began = Instant::now();
     let (findings, missing) = spawn_blocking(read).await?;

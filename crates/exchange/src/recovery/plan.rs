@@ -7,6 +7,7 @@ use tickproof_core::Epoch;
 use tickproof_feed::wire::endpoint;
 
 use crate::file_set::FileSet;
+use crate::ledger::Witnesses;
 use crate::member::{Member, NodeId};
 
 /// What the operator's folder knows and a backup may not. A member adds it to its own knowledge.
@@ -16,7 +17,7 @@ pub(crate) struct Plan {
     pub(crate) relays: BTreeSet<String>,
     /// The encoded signed list of relays, if there is one.
     pub(crate) list: Option<Vec<u8>>,
-    pub(crate) witnesses: BTreeSet<String>,
+    pub(crate) witnesses: Witnesses,
     /// A relay's credentials from before this time have been replaced.
     pub(crate) issued_ms: BTreeMap<String, u64>,
     pub(crate) members: BTreeMap<NodeId, Member>,

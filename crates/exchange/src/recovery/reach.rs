@@ -14,7 +14,6 @@ use tickproof_feed::wire::endpoint;
 use tickproof_forest::PAGE_EPOCHS;
 use tokio::time::timeout;
 
-use crate::ledger::Witnesses;
 use crate::recovery::known_relays::KnownRelays;
 use crate::recovery::relay_heads::HEARING_TIME;
 use crate::recovery::state::Recovery;
@@ -44,9 +43,7 @@ pub(crate) fn is_attested(relays: &KnownRelays, counts: impl Fn(&str) -> bool) -
     let mut heard = relays.ever_shown();
     heard.retain(|relay, _| !relays.is_given_up(relay) && !relays.is_new(relay) && counts(relay));
     let is_unknown = |witness: &str| !heard.keys().any(|relay| endpoint(relay) == endpoint(witness));
-    let planned =
-        relays.plan().map(|plan| Witnesses { present: plan.witnesses.clone(), ..Witnesses::default() });
-    [relays.named()].into_iter().chain(planned).all(|witnesses| !witnesses.is_majority(is_unknown))
+    relays.witness_sets().iter().all(|witnesses| !witnesses.is_majority(is_unknown))
 }
 
 /// Decides anew which relays are passed over. That takes a recovery that will start a timeline.

@@ -155,7 +155,7 @@ impl Operator {
         Ok(Plan {
             relays: feed.relays.iter().cloned().chain(file.expected_relays).collect(),
             list: RelayList::of_file(&feed).map(|list| list.to_bytes()),
-            witnesses: self.recorded_witnesses()?.all(),
+            witnesses: self.recorded_witnesses()?,
             issued_ms: file.issued_ms,
             members: file.members.into_iter().filter(|(id, _)| !file.replaced.contains(id)).collect(),
             without,
@@ -287,10 +287,8 @@ impl Run<'_> {
 
     async fn start_timeline(&mut self, leader: &Answer, answers: &BTreeMap<NodeId, Answer>) -> Result<()> {
         let mut link = self.operator.link(&leader.address);
-        let fence = self
-            .operator
-            .fence(leader.status.witnesses.all(), &self.without, leader.status.key_serial)
-            .await?;
+        let fence =
+            self.operator.fence(&leader.status.witnesses, &self.without, leader.status.key_serial).await?;
         // The log is still halted, so the fence is not for a timeline that this recovery has started.
         let opening: Opening = link.ask(&Order::BranchEpoch).await?;
         let closed = fence.close().await?;

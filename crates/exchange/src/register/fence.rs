@@ -9,6 +9,7 @@ use tickproof_feed::register::SignedOffer;
 use tickproof_feed::wire::endpoint;
 
 use super::{failures, survey};
+use crate::ledger::Witnesses;
 use crate::operator::Operator;
 
 /// The order that ends every timeline so far, not yet given.
@@ -16,31 +17,35 @@ pub(crate) struct Fence {
     feed: Feed,
     order: SignedOffer,
     witnesses: BTreeSet<String>,
-    given_up: BTreeSet<String>,
+    /// Those of them that are neither replaced nor given up.
+    needed: BTreeSet<String>,
 }
 
 impl Operator {
     /// For the `logged` witnesses and those that the folder knows of. The log's key has this `serial`.
     pub(crate) async fn fence(
         &self,
-        logged: BTreeSet<String>,
+        logged: &Witnesses,
         given_up: &BTreeSet<String>,
         serial: u32,
     ) -> Result<Fence> {
-        let (feed, witnesses) = (*self.feed(), &logged | &self.recorded_witnesses()?.all());
+        let (feed, recorded) = (*self.feed(), self.recorded_witnesses()?);
+        let witnesses = &logged.all() | &recorded.all();
+        let mut needed = BTreeSet::from_iter(logged.beside(&recorded).iter().flat_map(Witnesses::all));
+        needed.retain(|address| !given_up.contains(endpoint(address)));
         let shown = survey(&feed, witnesses.clone(), None).await.into_values().filter_map(|it| it.ok()?.term);
         let timeline = shown.map(|term| term.timeline).fold(Timeline::of(serial), Timeline::max);
         let order = SignedOffer::closing(&feed, &RootKey::new(&self.file.root_key.0), timeline);
-        Ok(Fence { feed, order, witnesses, given_up: given_up.clone() })
+        Ok(Fence { feed, order, witnesses, needed })
     }
 }
 
 impl Fence {
-    /// Fails unless every witness that is not given up has synced the order. Gives a serial of the last timeline that it ends.
+    /// Fails unless every witness that is needed has synced the order. Gives a serial of the last timeline that it ends.
     pub(crate) async fn close(self) -> Result<u32> {
         let (term, mut answers) =
             (self.order.as_ref().term, survey(&self.feed, self.witnesses, Some(&self.order)).await);
-        answers.retain(|address, _| !self.given_up.contains(endpoint(address)));
+        answers.retain(|address, _| self.needed.contains(address));
         ensure!(
             answers.values().all(Result::is_ok),
             "each witness must end the old timeline{}. Start it, or go on without it by `--without ADDRESS`",

@@ -1,5 +1,6 @@
 //! Every stop begins a stint before any epoch that a lost history may have signed otherwise.
 
+use std::sync::atomic::Ordering;
 use std::thread;
 
 use tickproof_core::{Epoch, Stint};
@@ -45,6 +46,38 @@ fn a_cold_start_marks_the_epochs_that_only_the_former_leader_had_closed() {
     start_all(&mut cluster);
     let stint = stints(&cluster).into_iter().find(|stint| stint.resumed() > cut.next()).unwrap();
     assert!(stint.first() <= cut, "it begins at epoch {}, and not by {cut}", stint.first());
+}
+
+/// The leader's log has closed epochs that the others then close otherwise. A rollback could bring that log back.
+#[test]
+fn a_new_leader_begins_a_stint_with_the_first_epoch_that_it_closes() {
+    let cluster = Cluster::start(3);
+    stints(&cluster);
+    let [leader, a, b] = cluster.roles();
+    cluster.isolate(&[leader]);
+    let (feed, now_ns) =
+        (cluster.feed_file().feed, tickproof_exchange::Host::wall_ns(&*cluster.machines[&a]));
+    let cut = feed.epoch_at(now_ns).unwrap();
+    eventually("the others sign", || {
+        [a, b].iter().find(|id| cluster.status(**id).next_epoch > cut.0 + 2).copied()
+    });
+    cluster.heal();
+    let stints = stints(&cluster);
+    assert!(
+        stints.iter().any(|it| it.first() <= cut.next() && cut.next() < it.resumed()),
+        "{cut}: {stints:?}"
+    );
+}
+
+/// So does a machine that is restored with its memory.
+#[test]
+#[ignore = "long"]
+fn a_member_that_has_missed_over_a_second_begins_a_stint() {
+    let cluster = Cluster::start(1);
+    let before = stints(&cluster);
+    cluster.machines[&0].clock_offset_ns.store(1_200_000_000, Ordering::SeqCst);
+    thread::sleep(QUIET);
+    assert_ne!(stints(&cluster), before);
 }
 
 /// The silent member might have a record of them. After a rollback they are built alike, so one witness's head is recorded,

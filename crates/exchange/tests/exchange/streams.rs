@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use tickproof_forest::{FileId, Kind, PAGE_EPOCHS, Retention};
 use tickproof_publisher::link::{Link, connect_tcp};
 use tickproof_publisher::protocol::{Greeting, Mode, Open, Reply};
 use tickproof_publisher::tls::{Caller, Identity};
@@ -14,7 +15,9 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
 
 use crate::cluster::{Cluster, PATIENCE, QUIET, Stream, eventually, fresh_addresses};
+use crate::fronted::follow;
 use crate::judge::batch;
+use crate::relay::{halt_while_level, has_let_go};
 use crate::scene::{ALL, Scene};
 
 const RESUME: Start = Start::Resume { first_unseen_row: 1 };
@@ -319,4 +322,36 @@ fn after_a_recovery_the_position_is_that_of_the_rows_that_were_taken_back() {
     scene.restore(&ALL);
     assert_eq!(scene.cluster.recovered().unwrap().trades, 8);
     assert_eq!(seek(&scene.cluster), ("with none".into(), 4));
+}
+
+#[test]
+#[ignore = "long"]
+fn a_job_that_lay_in_a_gap_is_refused_under_a_publisher_of_a_new_name() {
+    let mut scene = Scene::listed(&[]);
+    let (listed, inner) = (scene.relay.listed.clone(), scene.relay.inner.clone());
+    scene.relay.follower = None;
+    let retention = Retention { trades_epochs: 3 * PAGE_EPOCHS, pages_epochs: 3 * PAGE_EPOCHS };
+    scene.relay.follower = Some(follow(&scene.cluster, &listed, &inner, retention));
+    scene.cluster.wait_for_compaction();
+    let (page, mut later) =
+        (scene.cluster.stream("job").publish(5).epoch / PAGE_EPOCHS, scene.cluster.stream("later"));
+    eventually("the relay has deleted it", || {
+        later.publish(1);
+        has_let_go(&scene.cluster, &inner, page + 1).then_some(())
+    });
+    drop(later);
+    halt_while_level(&scene.cluster, &inner);
+    scene.lose_as_cut(&ALL);
+    scene.cluster.erase_witnesses();
+    scene.restore(&ALL);
+    let cluster = &scene.cluster;
+    cluster.recovered().unwrap();
+    assert!(!cluster.history(0).contains_key(&FileId { kind: Kind::Trades, page }));
+
+    let file = cluster.amender("successor");
+    let mut again = cluster.open(&file, "job", Start::New);
+    again.send(5);
+    let refusal = again.next(PATIENCE).unwrap().expect_err("it is signed again");
+    assert!(refusal.contains("may have been published already"), "{refusal}");
+    cluster.open(&file, "new job", Start::New).publish(5);
 }

@@ -1,8 +1,8 @@
 //! Whether stints tell histories apart, with the real [`Stint`] and [`Lineage`].
 //!
 //! The exchange signs one epoch at a time, once that has ended. Between any two steps it may stop, and go on from any
-//! history that it has ever had, as after a rollback or a recovery. A stop outlasts an epoch, and the clocks go on. The log
-//! is taken as one: an epoch that it has closed is the same in every history that leads on from it.
+//! history that it has ever had, as after a rollback or a recovery. A stop outlasts an epoch, and the clocks go on. An election
+//! is such a stop: it may drop an epoch that only the former leader's log has closed, and a rollback may bring that back.
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -20,6 +20,8 @@ enum Rule {
     AsBuilt,
     /// A leader that has kept running goes by the age of the open epoch.
     OnlyLongStopsCount,
+    /// A new leader that finds the feed only an epoch behind goes on in its stint.
+    ElectionsDoNotCount,
     /// A stint is named by its first epoch, and not by the time too.
     NoTime,
 }
@@ -74,12 +76,14 @@ fn explore(rule: Rule) -> Result<(), &'static str> {
             unexplored.push_back(State { present, resumed: None, ..state.clone() });
         }
         let (mut earlier, now, run) = (state.earlier, state.now + 1, state.run + 1);
+        let elected = History::from(&state.present[..state.present.len().saturating_sub(1)]);
         earlier.insert(state.present);
         for history in earlier.iter().filter(|_| run <= STOPS) {
             for end in 0..=history.len() {
                 let resumed = match rule {
                     Rule::AsBuilt => Some(now + 1),
                     Rule::OnlyLongStopsCount => (now > end as u64 + 2).then_some(now + 1),
+                    Rule::ElectionsDoNotCount => (history[..end] != elected).then_some(now + 1),
                     Rule::NoTime => Some(end as u64 + 1),
                 };
                 unexplored.push_back(State {
@@ -100,4 +104,5 @@ fn explore(rule: Rule) -> Result<(), &'static str> {
 fn stints_show_exactly_where_any_two_histories_part() {
     explore(Rule::AsBuilt).unwrap();
     assert!(explore(Rule::OnlyLongStopsCount) == Err(MIXED) && explore(Rule::NoTime).is_err());
+    assert_eq!(explore(Rule::ElectionsDoNotCount), Err(MIXED));
 }

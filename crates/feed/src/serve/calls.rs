@@ -15,7 +15,6 @@ use tickproof_forest::{FileId, Kind, PAGE_EPOCHS, Unavailable, View};
 use tickproof_protocol::Allowance;
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::net::TcpStream;
-use tokio::task::spawn_blocking;
 use tokio::time::{Instant, timeout};
 
 use super::gate::{Caller, Gate, Share};
@@ -55,6 +54,7 @@ enum Bulk {
 struct Call<'a> {
     node: &'a Node,
     gate: &'a Gate,
+    caller: &'a Caller,
     class: Class,
     rank: Rank,
     is_paced: bool,
@@ -76,8 +76,17 @@ pub(super) async fn serve(
     let is_own = caller.is_own() || is_here;
     let (class, (rank, share)) =
         (if is_own { Class::OwnHistory } else { Class::History }, gate.standing(caller));
-    let mut call =
-        Call { node, gate, class, rank, is_paced: !caller.is_own(), share, socket, pace: Yielding::new() };
+    let mut call = Call {
+        node,
+        gate,
+        caller,
+        class,
+        rank,
+        is_paced: !caller.is_own(),
+        share,
+        socket,
+        pace: Yielding::new(),
+    };
     loop {
         let frame = wire::read_frame(&mut (&mut early).chain(&mut call.socket), wire::MAX_LIST_BYTES).await?;
         (call.rank, call.share) = gate.standing(caller);
@@ -253,7 +262,8 @@ impl Call<'_> {
                     drop(free_at);
                     frame
                 };
-                (Some(transfer), wire::while_working(&mut self.socket, since, spawn_blocking(read)).await??)
+                let reading = self.gate.readers(self.caller).spawn_blocking(read);
+                (Some(transfer), wire::while_working(&mut self.socket, since, reading).await??)
             }
             (Ok(_), None) if !self.node.is_member() => (None, Err(Lack::Missing)),
             _ => (None, Err(Lack::Busy)),

@@ -48,13 +48,15 @@ pub(crate) struct Door {
     /// Those that have yet to say who they are.
     waiting: Room,
     history: Handle,
+    own_calls: Handle,
     warnings: [Once; 2],
 }
 
 impl Door {
-    /// Starts the task that serves links on `live`. Calls are served on `history`.
-    pub fn new(node: Arc<Node>, live: &Handle, history: &Handle) -> Arc<Self> {
-        let (gate, storing) = (Arc::new(Gate::new(node.clone(), live)), node.clone());
+    /// Starts the task that serves links on `live`. Calls are served on `history`, or on `own_calls` if
+    /// they come from a relay of the operator's.
+    pub fn new(node: Arc<Node>, live: &Handle, history: &Handle, own_calls: &Handle) -> Arc<Self> {
+        let (gate, storing) = (Arc::new(Gate::new(node.clone(), live, history)), node.clone());
         history.spawn(async move { storing.issues.store().await });
         let (links, waiting) =
             (Links::start(node.clone(), gate.clone(), live), Room::new(node.limits.connections / 2));
@@ -65,6 +67,7 @@ impl Door {
             register: OnceLock::new(),
             waiting,
             history: history.clone(),
+            own_calls: own_calls.clone(),
             warnings: [Once::new(), Once::new()],
         })
     }
@@ -138,9 +141,11 @@ impl Door {
             share.requests.pass(OPENING).await;
             self.links.open(socket.into_std()?, caller, share.clone())
         } else {
-            let (node, gate) = (self.node.clone(), self.gate.clone());
-            tokio::spawn(async move { calls::serve(&node, &gate, &caller, early, socket).await })
-                .abort_handle()
+            let (node, gate, socket) = (self.node.clone(), self.gate.clone(), socket.into_std()?);
+            let thread = if caller.own_address().is_some() { &self.own_calls } else { &self.history };
+            let serve =
+                async move { calls::serve(&node, &gate, &caller, early, TcpStream::from_std(socket)?).await };
+            thread.spawn(serve).abort_handle()
         };
         self.node.meters.refusals.add(share.connections.add(peer.ip(), task).into());
         Ok(())

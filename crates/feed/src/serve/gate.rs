@@ -44,6 +44,7 @@ pub(super) struct Gate {
     /// when the next may be.
     pub reading: [Arc<Queue<Nanos>>; 3],
     pub receipts: Receipts,
+    history: Handle,
 }
 
 /// A caller that has said who it is.
@@ -60,6 +61,14 @@ impl Caller {
     /// Whether it is run by whoever runs this node.
     pub fn is_own(&self) -> bool {
         matches!(self, Self::Kin | Self::Certified(Certificate { holder: Holder::Operator, .. }))
+    }
+
+    /// Its address, if it has the credentials of one of the operator's relays.
+    pub fn own_address(&self) -> Option<&str> {
+        let Self::Certified(Certificate { holder: Holder::Operator, address, .. }) = self else {
+            return None;
+        };
+        Some(address)
     }
 }
 
@@ -91,12 +100,19 @@ impl Share {
 }
 
 impl Gate {
-    pub fn new(node: Arc<Node>, live: &Handle) -> Self {
+    pub fn new(node: Arc<Node>, live: &Handle, history: &Handle) -> Self {
         let [kin, strangers] = [SEVERAL * CONNECTIONS, node.limits.connections / 2]
             .map(|connections| Share::new(SEVERAL, connections));
         let (certified, turns, reading) = Default::default();
         let receipts = Receipts { node: node.clone(), live: live.clone() };
-        Self { node, kin, strangers, certified, turns, reading, receipts }
+        Self { node, kin, strangers, certified, turns, reading, receipts, history: history.clone() }
+    }
+
+    /// Whose threads read and pack for `caller`. The history's may give way to all other work, which a witness cannot
+    /// afford while trades wait for it. So its calls then keep to the runtime that serves them.
+    pub fn readers(&self, caller: &Caller) -> Handle {
+        let is_awaited = |address| self.node.awaited.lock().iter().any(|it| it == address);
+        if caller.own_address().is_some_and(is_awaited) { Handle::current() } else { self.history.clone() }
     }
 
     /// Who made `answer` to `challenge`, on a connection to the socket address `local`.
@@ -145,4 +161,33 @@ impl Gate {
         }
         .unwrap_or_else(|| (Rank::Stranger, self.strangers.clone()))
     }
+}
+
+#[test]
+fn only_an_awaited_witness_is_read_for_away_from_the_historys_threads() {
+    use tickproof_core::{Feed, FeedFile, RootKey};
+    use tickproof_ops::Background;
+
+    let (root, dir) = (RootKey::new(&[1; 32]), tempfile::tempdir().unwrap());
+    let feed = Feed { id: Digest::default(), root_key: root.public(), genesis_ns: 0, epoch_ns: 1 };
+    let node = Arc::new(Node::new(
+        &FeedFile::new(feed, Vec::new(), Vec::new()),
+        dir.path(),
+        crate::Limits::EXCHANGE,
+        None,
+    ));
+    let [own, history] = ["own", "history"].map(|name| Background::start(name).unwrap());
+    let (gate, _entered) = (Gate::new(node.clone(), own.handle(), history.handle()), own.handle().enter());
+    let reader = |address, holder| {
+        let caller =
+            Caller::Certified(crate::Credentials::issue(&feed, &root, address, holder, 1).certificate);
+        let (told, name) = std::sync::mpsc::channel();
+        gate.readers(&caller)
+            .spawn_blocking(move || told.send(std::thread::current().name().map(String::from)));
+        name.recv().unwrap().unwrap()
+    };
+    *node.awaited.lock() = vec!["a:1".into()];
+    let readers =
+        [reader("a:1", Holder::Operator), reader("b:1", Holder::Operator), reader("a:1", Holder::Company)];
+    assert_eq!(readers, ["own", "history", "history"]);
 }

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 use tickproof_core::proof::pass::Pass;
 
+use super::quoted::Holding;
 use super::steps::Stride;
 use super::{Prover, Stream};
 use crate::fetch::fetch;
@@ -18,7 +19,7 @@ use crate::{PAGE_EPOCHS, View};
 const MAX_RECORDS: usize = 256;
 
 /// The most lanes of one stream that are fetched. More would push out those of the streams before it.
-const MAX_LANES: usize = 64;
+pub(super) const MAX_LANES: usize = 64;
 /// More streams and lanes than most batches have.
 const USUAL_STREAMS: usize = 64;
 const USUAL_LANES: usize = 512;
@@ -30,12 +31,20 @@ impl Prover {
     /// Makes it quicker to prove these streams next, and changes no proof. It never reads the disk.
     pub fn fetch_ahead<'a>(&mut self, view: &View, streams: impl Iterator<Item = &'a Stream>) {
         let end = view.state.end;
+        let mut quoted = SmallVec::<[_; USUAL_STREAMS]>::new();
         let (mut due, mut cut) =
             (SmallVec::<[_; USUAL_STREAMS]>::new(), SmallVec::<[_; USUAL_STREAMS]>::new());
-        let is_due = |stream: &&Stream| stream.holds && !stream.plan.is_board() && stream.due() < view.end();
+        let is_live = |stream: &Stream| stream.holds || stream.holding != Holding::No;
+        let is_due =
+            |stream: &&Stream| is_live(stream) && !stream.plan.is_board() && stream.due() < view.end();
         streams.filter(is_due).for_each(|stream| {
             fetch(stream.lanes.known());
-            due.push(stream);
+            stream.holding.fetch();
+            if stream.holds {
+                due.push(stream)
+            } else {
+                quoted.push(stream)
+            }
             let horizon = stream.schedule.horizon(end);
             if !stream.plan.lists_trades && horizon < stream.schedule.first && stream.held.is_cut(horizon) {
                 stream.held.fetch();
@@ -43,6 +52,7 @@ impl Prover {
             }
         });
         fetch_steps(view, &due);
+        self.quoting.fetch(view, &quoted);
         let records = cut
             .iter()
             .copied()

@@ -67,11 +67,16 @@ impl Prover {
                 (stream.due(), view.state.directory.places.of(stream.locality()))
             });
         }
-        let (start, mut shared) = (out.len(), 0);
-        let may_share = streams.len() <= MAX_SIGNATURES && !packing.delegation;
+        let start = out.len();
+        if let Some(latest) = view.latest().filter(|_| packing.delegation) {
+            Evidence::Delegation(latest.delegation).encode(out);
+        }
+        let (first, full_at) = (out.len(), out.len().saturating_add(packing.budget_bytes));
+        let mut written = self.put_quoted(view, &mut streams, full_at, out);
+        let may_share = streams.len() <= MAX_SIGNATURES;
         'streams: for (index, &mut (id, ref mut stream)) in streams.iter_mut().enumerate() {
             while stream.due() < view.end() {
-                let bytes = out.len() - start
+                let bytes = out.len() - first
                     + self.proofs.len()
                     + OVERHEAD_BYTES.0 * self.updates.len()
                     + OVERHEAD_BYTES.1 * self.places.len();
@@ -81,7 +86,7 @@ impl Prover {
                 // It goes ahead of the bundle's other updates, so it must be its stream's first.
                 let is_first = self.updates.last().is_none_or(|last| last.stream != index);
                 if may_share && is_first && stream.put_single(view, id, out).is_some() {
-                    shared += 1;
+                    written += 1;
                     break;
                 }
                 match self.next(view, stream, id, packing.budget_bytes.min(TARGET_BYTES)) {
@@ -99,8 +104,8 @@ impl Prover {
                 break;
             }
         }
-        if let Some(latest) = view.latest().filter(|_| packing.delegation && !self.updates.is_empty()) {
-            Evidence::Delegation(latest.delegation).encode(out);
+        if written == 0 && self.updates.is_empty() {
+            out.truncate(start);
         }
         let mut updates = std::mem::take(&mut self.updates);
         // One query's updates stay in order: their moments rise, and those that are alone come first.
@@ -109,7 +114,7 @@ impl Prover {
             self.put_group(view, group, &mut streams, out);
         }
         self.updates = updates;
-        Packed { updates: shared + self.updates.len() as u32, failed }
+        Packed { updates: written + self.updates.len() as u32, failed }
     }
 
     /// Appends the stream's next update as a frame with its own paths to the view's head, and advances the stream.

@@ -20,6 +20,7 @@ use crate::directory::Leaf;
 use crate::fetch::fetch;
 use crate::links::Link;
 use crate::moment::Moment;
+use crate::quotes::Quotes;
 use crate::state::State;
 use crate::write::{put_change, put_prices};
 use crate::{Unproven, View};
@@ -34,6 +35,8 @@ pub(super) struct Lanes {
     resolved_at: u32,
     /// Whether a prefix matches more than a query may name. `opened` then lacks some, and each walk finds them anew.
     pub is_wide: bool,
+    /// An edge since which the feed has had all of `opened`.
+    listed_by: u64,
     /// In the order of names.
     opened: SmallVec<[Opened; 2]>,
 }
@@ -68,6 +71,9 @@ impl Lanes {
         }
         // A symbol comes before the absent ones that its lane also covers, so it is the one that stays.
         self.opened.dedup_by_key(|(lane, _)| *lane);
+        if self.opened != guesses {
+            self.listed_by = state.end;
+        }
         self.is_wide = matches > MAX_NAMED_LANES;
         self.resolved_at = if self.is_wide { 0 } else { state.lanes() as u32 };
     }
@@ -80,6 +86,17 @@ impl Lanes {
             (true, opened) => Some(opened),
             (false, _) => plan.symbols.as_ref().map(|symbols| symbols.len()),
         }
+    }
+
+    /// Whether the feed surely had all of them at `edge`, whose `quotes` these are.
+    #[inline]
+    pub fn were_listed(&self, edge: u64, quotes: Option<&Quotes>) -> bool {
+        self.listed_by <= edge || quotes.is_some_and(|quotes| self.have_slots(quotes))
+    }
+
+    #[inline]
+    pub fn have_slots(&self, quotes: &Quotes) -> bool {
+        self.opened.iter().all(|(lane, _)| quotes.slot(*lane).is_some())
     }
 
     pub fn len(&self) -> usize {

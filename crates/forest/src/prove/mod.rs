@@ -13,6 +13,7 @@ mod market;
 mod once;
 mod passed;
 mod quiet;
+mod quoted;
 mod route;
 mod runs;
 mod sample;
@@ -76,6 +77,7 @@ pub struct Prover {
     tables: table::TablePaths,
     waiter: Option<Weak<()>>,
     surplus: sample::Surplus,
+    quoting: quoted::Scratch,
 }
 
 /// An update that lacks only its paths through the directory.
@@ -361,6 +363,7 @@ impl Prover {
         *ahead = ahead.after(to >= next, owes_edge);
         *is_left = plan.begins_anew(&own, to, at.signed.head.lanes);
         let holds = *holds;
+        stream.holding = quoted::Holding::No;
         self.updates.push(Proven {
             id,
             stream: 0,

@@ -10,6 +10,7 @@ use tickproof_core::{Cursor, Epoch};
 use super::early::Ahead;
 use super::held::Held;
 use super::lanes::Lanes;
+use super::quoted::Holding;
 use super::route::Route;
 use super::{MAX_LANE_RESULTS, MAX_LEAVING_LANE_RESULTS};
 use crate::{PAGE_EPOCHS, View};
@@ -22,6 +23,7 @@ pub struct StreamKey {
     first: (bool, u64),
     known: u64,
     holds: bool,
+    holding: Holding,
     siblings: u32,
     stints_since: Option<Epoch>,
     by_board: Option<bool>,
@@ -52,6 +54,8 @@ pub struct Stream {
     pub(super) known: u64,
     /// See [`Cursor::held`].
     pub(super) holds: bool,
+    /// See [`Cursor::quoted`].
+    pub(super) holding: Holding,
     /// See [`Cursor::siblings`].
     pub(super) siblings: u32,
     /// See [`Cursor::stints_since`].
@@ -76,6 +80,7 @@ impl Stream {
         let (schedule, known) = (plan.schedule(cursor.first), cursor.known.0);
         let Cursor { held: holds, siblings, stints_since, .. } = cursor;
         let mut stream = Self {
+            holding: Holding::at(&plan, &cursor),
             plan,
             route: Route::Fixed,
             schedule,
@@ -158,6 +163,7 @@ impl Stream {
             first,
             known,
             holds,
+            holding: self.holding.clone(),
             siblings,
             stints_since,
             by_board: self.route.by_board(),
@@ -182,6 +188,7 @@ impl Stream {
         (self.known, self.holds, self.siblings) = (proven.known, proven.holds, proven.siblings);
         (self.is_left, self.stints_since) = (proven.is_left, proven.stints_since);
         self.stretch.clone_from(&proven.stretch);
+        self.holding.clone_from(&proven.holding);
         (self.ahead, self.held) = (proven.ahead, proven.held.without_spans());
     }
 
@@ -214,6 +221,7 @@ impl Stream {
         size_of::<Self>()
             + 12 * self.plan.symbols.as_ref().map_or(0, |names| names.len().max(self.lanes.len()))
             + self.held.heap_bytes()
+            + self.holding.heap_bytes()
     }
 
     /// About the most that its names, its lanes and its held spans will take. Look its prefix up first.
@@ -228,6 +236,7 @@ impl Stream {
         let has_spans = !(plan.lists_trades || plan.grows || has_tables);
         names.iter().map(|name| NAME_BYTES + name.len()).sum::<usize>()
             + size_of_val(self.lanes.known())
+            + Holding::most_heap_bytes(plan)
             + if has_spans { Held::most_heap_bytes(lanes, plan.window) } else { 0 }
     }
 
@@ -289,12 +298,13 @@ impl Stream {
     /// Where the subscriber will be once it has all that was sent.
     pub fn cursor(&self) -> Cursor {
         let Self { siblings, stints_since, .. } = *self;
-        Cursor {
+        let cursor = Cursor {
             siblings,
             stints_since,
             by_board: self.route.by_board(),
             stretch: self.held_stretch(),
             ..self.schedule.cursor(self.known, self.holds)
-        }
+        };
+        if self.holding == Holding::No { cursor } else { cursor.quoted() }
     }
 }

@@ -76,7 +76,9 @@ pub fn run(mut workload: Workload, subscribers: u64, gaps_ms: &[u64]) -> Result<
         }
         let (mut behind, mut costs) = (seats.clone(), vec![Cost::default(); templates.len()]);
         behind.iter_mut().try_for_each(|(_, seat)| seat.fail_over())?;
+        crate::serve::name_thread("catch-up")?;
         serve(&mut behind, &tape, &tape.forest.view(), &mut costs)?;
+        crate::serve::name_thread("proofs")?;
         print(&format!("{gap_ms} ms behind"), &costs, &counts(&seats, 1));
     }
     Ok(())

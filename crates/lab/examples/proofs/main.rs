@@ -60,7 +60,7 @@ fn main() -> Result<()> {
         }
         "catch-up" => {
             let workload = Workload::load(Path::new(args.get(1).context("name a workload file")?))?;
-            catch_up::run(workload, number(2, 5000)?, &[500, 1000, 2000, 3000, 5000, 10_000, 30_000])
+            catch_up::run(workload, number(2, 5000)?, &[500, 1000, 2000, 3000, 5000, 10_000])
         }
         "serve" => {
             let workload = Workload::load(Path::new(args.get(1).context("name a workload file")?))?;

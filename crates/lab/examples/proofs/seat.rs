@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use tickproof_core::evidence::{Bundle, Claim};
+use tickproof_core::evidence::{Anchor, Bundle, Claim};
 use tickproof_core::{Answer, Epoch, Feed, Keyring, Query, Subscription};
 use tickproof_forest::{Packing, Prover, Stream, View};
 
@@ -17,6 +17,11 @@ pub struct Seat {
     bundles: Vec<u8>,
 }
 
+/// With `NO_QUOTES` in the environment, that of a subscriber of release 0.5.0.
+fn stream(own: &Subscription) -> Result<Stream> {
+    Ok(Stream::new(own.plan().clone(), own.cursor())?.reading_quotes(std::env::var_os("NO_QUOTES").is_none()))
+}
+
 impl Seat {
     pub fn new(feed: &Feed, queries: &[String], first: Epoch) -> Result<Self> {
         let mut seat = Self::default();
@@ -25,7 +30,7 @@ impl Seat {
 
     pub fn add(&mut self, feed: &Feed, query: &Query, first: Epoch) -> Result<()> {
         let own = Subscription::new(feed, query, first)?;
-        self.streams.push(Stream::new(own.plan().clone(), own.cursor())?);
+        self.streams.push(stream(&own)?);
         self.subscriptions.push(own);
         Ok(())
     }
@@ -37,8 +42,7 @@ impl Seat {
 
     /// Moves to a relay that knows only its cursors.
     pub fn fail_over(&mut self) -> Result<()> {
-        let resume = |own: &Subscription| Stream::new(own.plan().clone(), own.cursor());
-        self.streams = self.subscriptions.iter().map(resume).collect::<Result<_, _>>()?;
+        self.streams = self.subscriptions.iter().map(stream).collect::<Result<_>>()?;
         Ok(())
     }
 
@@ -71,6 +75,9 @@ impl Seat {
         let (mut keyring, mut answers, started) = (keyring.clone(), Vec::new(), Instant::now());
         for claim in Bundle::new(&self.bundles) {
             if let Claim::Update { anchor, update, .. } = claim? {
+                if let Anchor::Quoted(frame) = &anchor {
+                    frame.restore(|id| self.subscriptions.get(id as usize));
+                }
                 answers.extend(self.subscriptions[update.id as usize].accept(
                     &mut keyring,
                     &anchor,

@@ -200,7 +200,7 @@ pub fn run(mut workload: Workload, subscribers: u64, seconds: u64) -> Result<()>
 }
 
 /// Lets a profile tell serving from the rest.
-fn name_thread(name: &str) -> Result<()> {
+pub fn name_thread(name: &str) -> Result<()> {
     Ok(std::fs::write("/proc/thread-self/comm", name)?)
 }
 

@@ -128,7 +128,7 @@ impl<'a> Worker<'a> {
                     let ended = Duration::from_nanos(view.feed().start_ns(view.end()));
                     let age = (UNIX_EPOCH + ended).elapsed().map_or(-1, nanos);
                     self.machine.source_mut().set_view(view);
-                    self.machine.handle_age(age, self.now());
+                    self.machine.handle_age(age);
                     self.machine.handle_epoch(now);
                 }
                 Mail::Relays(list) => self.machine.source_mut().set_relays(list),

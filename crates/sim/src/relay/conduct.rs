@@ -51,6 +51,8 @@ pub struct Conduct {
     pub piece_epochs: Option<u64>,
     /// It sends nothing for a query until so many epochs after it was asked.
     pub starts_after: u64,
+    /// Its clock is too slow to tell an epoch's age, so no result lingers.
+    pub has_slow_clock: bool,
     /// The lie that it tells.
     pub lie: Option<Mode>,
 }

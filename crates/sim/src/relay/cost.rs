@@ -14,15 +14,25 @@ pub const READ: Duration = Duration::from_micros(6);
 /// Accepting a connection and closing it later, its packets left out.
 pub const CONNECTION: Duration = Duration::from_micros(30);
 pub const HANDSHAKE: Duration = Duration::from_micros(200);
-pub const LEASE: Duration = Duration::from_micros(15);
+/// Opening a lease, with reading its queries and finding their lanes.
+pub const LEASE: Duration = Duration::from_micros(25);
 /// Passing a nonce upstream, and its proof back.
 pub const NONCE: Duration = Duration::from_micros(10);
-/// An update, beside its packets.
-pub const PROOF: Duration = Duration::from_nanos(1750);
-pub const PROOF_PER_KILOBYTE: Duration = Duration::from_nanos(500);
+/// An update or a catch-up on the live thread, beside its packets.
+const PROOF: Duration = Duration::from_nanos(2500);
+const PROOF_PER_KILOBYTE: Duration = Duration::from_nanos(2500);
+/// Of a longer bundle, the rest is mostly copied from another subscriber's.
+const PROVEN_BYTES: u64 = 16_000;
+const COPY_PER_KILOBYTE: Duration = Duration::from_nanos(500);
 /// A piece of a first window, a catch-up or a costly step, which another thread proves from history.
 pub const TASK: Duration = Duration::from_micros(40);
 pub const TASK_PER_KILOBYTE: Duration = Duration::from_micros(10);
+
+/// A turn of the live thread that proves so many `bundles`, and sends so many `bytes`.
+pub fn of_turn(bundles: u64, bytes: u64) -> Duration {
+    let proven = bytes.min(bundles * PROVEN_BYTES) as u32;
+    PROOF * bundles as u32 + (PROOF_PER_KILOBYTE * proven + COPY_PER_KILOBYTE * bytes as u32) / 1000
+}
 
 /// The kernel's work so far on all that a line has sent and taken in.
 pub fn of_packets(line: &Line) -> Duration {

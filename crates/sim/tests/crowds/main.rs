@@ -1,8 +1,9 @@
-//! Crowds in trouble. Each run names its network, transport and bottleneck, and is judged by the worst of its seeds.
+//! Crowds in trouble. Each run names its network, transport and bottleneck, and is judged over several seeds.
 //!
 //! `quick` runs by default. The other cases are the sweep, which `--ignored` runs. See `docs/simulation.md`.
 
 mod loss;
+mod luck;
 mod misses;
 mod overload;
 mod passing;

@@ -1,84 +1,90 @@
-//! The figures that are known to miss their limits, in `known-misses.txt`.
+//! Judges how each figure is spread over the seeds, against its limit and its line in `known-misses.txt`.
 //!
-//! Only a figure of speed or load can be listed. A lack of progress is never excused, and nor is a panic.
+//! Only a figure of speed or load can be listed, or be unlucky. A lack of progress is never excused, and nor is a panic.
 
 use tickproof_sim::judge::{Figure, Score, rounded};
 
+use crate::luck::{Rise, Tally};
+
 const FILE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/crowds/known-misses.txt");
-/// A figure may pass its listed worst by as much as its seeds differed, within these shares of that worst.
-const LEEWAY: [f64; 2] = [0.1, 0.5];
-/// How much better than its listed best shows a real change.
-const MARGIN: f64 = 1.5;
-/// A listed figure has changed once so many seeds agree that luck would do that less often than this.
-const LUCK: f64 = 0.002;
-/// The most seeds that are played to find that out. A miss that would need more is a rare one.
-const MOST_SEEDS: usize = 16;
+/// How many seeds a run has been played on after each further turn, while one of its figures is in doubt.
+const MORE_SEEDS: [usize; 2] = [20, 60];
+/// What a figure that is not listed is held to.
+const UNLISTED: Tally = Tally { hits: 0, seeds: 40 };
+/// How far a listed figure may grow, since a change that helps elsewhere seldom leaves it exactly as it was.
+const LEEWAY: f64 = 1.1;
 
 /// A line of the file.
 struct Miss {
     run: String,
     figure: String,
-    /// Its best and worst value in the seeds that were recorded.
-    best: f64,
+    median: f64,
     worst: f64,
-    /// How many of them missed the limit, and how many there were.
-    missed: f64,
-    seeds: f64,
+    /// The recorded seeds on which it missed its limit.
+    missed: Tally,
 }
 
 /// The lines of one test.
 pub struct Known(Vec<Miss>);
 
+/// What the seeds of a run have shown so far.
+#[derive(Default)]
+pub struct Verdict {
+    pub complaints: Vec<String>,
+    is_in_doubt: bool,
+}
+
 impl Miss {
     fn parse(line: &str) -> Option<Self> {
-        let [_, run, figure, _limit, range, count] = *Vec::from_iter(line.split(" | ")) else { return None };
-        let pair = |text: &str, word| {
-            text.split_once(word).and_then(|(first, second)| first.parse().ok().zip(second.parse().ok()))
+        let [_, run, figure, _limit, median, worst, count] = *Vec::from_iter(line.split(" | ")) else {
+            return None;
         };
-        let ((best, worst), (missed, seeds)) = (pair(range, " to ")?, pair(count, " of ")?);
-        Some(Self { run: run.into(), figure: figure.into(), best, worst, missed, seeds })
+        let (hits, seeds) = count.split_once(" of ")?;
+        Some(Self {
+            run: run.into(),
+            figure: figure.into(),
+            median: median.parse().ok()?,
+            worst: worst.parse().ok()?,
+            missed: Tally { hits: hits.parse().ok()?, seeds: seeds.parse().ok()? },
+        })
     }
 
-    /// The most that the line excuses.
-    fn ceiling(&self) -> f64 {
-        let [least, most] = LEEWAY.map(|share| share * self.worst);
-        self.worst + least.max(self.worst - self.best).min(most)
-    }
-
-    /// Whether it has stopped missing. One miss is taken off, since the line is only there because it missed.
-    fn is_mended(&self, scores: &[Score], more: impl Iterator<Item = Score>) -> bool {
-        let passes = |score: &Score| !self.is_in(score);
-        let is_far_better =
-            |score: &Score| score.get(&self.figure).is_none_or(|it| it.value * MARGIN < self.best);
-        scores.iter().all(|score| passes(score) && is_far_better(score))
-            || always(passes, 1.0 - (self.missed - 1.0) / self.seeds, scores, more)
-    }
-
-    /// Whether it missed on some seeds, and now does on all.
-    fn has_spread(&self, scores: &[Score], more: impl Iterator<Item = Score>) -> bool {
-        always(|score| self.is_in(score), (self.missed + 1.0) / self.seeds, scores, more)
-    }
-
-    fn is_in(&self, score: &Score) -> bool {
-        score.get(&self.figure).is_some_and(Figure::is_miss)
+    /// Values, each with the most recorded seeds that were over both it and the limit.
+    fn bounds(&self) -> [(f64, Tally); 3] {
+        let at_most = |hits: usize| Tally { hits: hits.min(self.missed.hits), ..self.missed };
+        [
+            (0.0, self.missed),
+            (LEEWAY * self.median, at_most(self.missed.seeds / 2)),
+            (LEEWAY * self.worst, at_most(0)),
+        ]
     }
 }
 
-/// Whether something that had this `chance` holds for `scores`, and for as many of `more` as it takes to rule luck out.
-fn always(
-    holds: impl Fn(&Score) -> bool,
-    chance: f64,
-    scores: &[Score],
-    more: impl Iterator<Item = Score>,
-) -> bool {
-    let needed = (1..=MOST_SEEDS).find(|seeds| chance.powi(*seeds as i32) < LUCK);
-    scores.iter().all(&holds)
-        && needed.is_some_and(|needed| more.take(needed.saturating_sub(scores.len())).all(|it| holds(&it)))
+impl Verdict {
+    /// On how many seeds to play a run that has this verdict after so many.
+    pub fn seeds_needed(&self, played: usize) -> usize {
+        let more = MORE_SEEDS.into_iter().find(|seeds| *seeds > played);
+        more.filter(|_| self.is_in_doubt && self.complaints.is_empty()).unwrap_or(played)
+    }
+
+    /// Says whether it has complained.
+    fn take(&mut self, rise: Rise, complaint: String) -> bool {
+        self.is_in_doubt |= rise == Rise::Perhaps;
+        self.complaints.extend((rise == Rise::Yes).then_some(complaint));
+        rise == Rise::Yes
+    }
 }
 
 /// Whether a miss is a wait that never ended, or a count that must be zero, such as that of the stuck or the refused.
 fn is_lack_of_progress(figure: &Figure) -> bool {
-    figure.value.is_infinite() || figure.limit == 0.0
+    figure.is_miss() && (figure.value.is_infinite() || figure.limit == 0.0)
+}
+
+/// The seeds on which a figure is over both its limit and `bound`.
+fn over(scores: &[Score], name: &str, bound: f64) -> Tally {
+    let hits =
+        scores.iter().filter_map(|score| score.get(name)).filter(|it| it.is_miss() && it.value > bound);
+    Tally { hits: hits.count(), seeds: scores.len() }
 }
 
 impl Known {
@@ -87,7 +93,7 @@ impl Known {
     }
 
     fn parse(text: &str, test: &str) -> Self {
-        let lines = text.lines().filter(|line| is_of(line, test));
+        let lines = text.lines().filter(|line| line.split(" | ").next() == Some(test));
         Self(lines.map(|line| Miss::parse(line).unwrap_or_else(|| panic!("cannot read {line:?}"))).collect())
     }
 
@@ -97,50 +103,52 @@ impl Known {
         strays.map(|miss| format!("GONE {}: it is listed, and no longer run", miss.run)).collect()
     }
 
-    /// Says how the `scores` of a run's seeds differ from its limits and the list. It may play some `more` seeds.
-    pub fn complaints(
-        &self,
-        run: &str,
-        scores: &[Score],
-        mut more: impl Iterator<Item = Score>,
-    ) -> Vec<String> {
-        let (listed, mut complaints) = (self.0.iter().filter(|miss| miss.run == run), Vec::new());
-        for figure in Score::worst(scores).figures().iter().filter(|figure| figure.is_miss()) {
-            match listed.clone().find(|miss| miss.figure == figure.name) {
-                _ if is_lack_of_progress(figure) => complaints.push(format!("BROKEN {run}: {figure}")),
-                None => complaints.push(format!("MISSED {run}: {figure}")),
-                Some(miss @ Miss { worst, .. }) if figure.value > miss.ceiling() => {
-                    complaints.push(format!("WORSE {run}: {figure}, where {worst} is listed"));
-                }
-                Some(miss) if miss.has_spread(scores, &mut more) => {
-                    complaints.push(format!("WORSE {run}: {figure}, and it now misses on every seed"));
-                }
-                Some(_) => {}
+    /// Says how the `scores` of a run's seeds differ from its limits and the list.
+    pub fn verdict(&self, run: &str, scores: &[Score]) -> Verdict {
+        let (listed, mut verdict) = (self.0.iter().filter(|miss| miss.run == run), Verdict::default());
+        for worst in Score::worst(scores).figures().iter().filter(|figure| figure.is_miss()) {
+            if is_lack_of_progress(worst) {
+                verdict.complaints.push(format!("BROKEN {run}: {worst}"));
+                continue;
             }
+            let (word, bounds) = match listed.clone().find(|miss| miss.figure == worst.name) {
+                Some(miss) => ("WORSE", miss.bounds().to_vec()),
+                None => ("MISSED", vec![(0.0, UNLISTED)]),
+            };
+            _ = bounds.into_iter().any(|(bound, before)| {
+                let (now @ Tally { hits, seeds }, bound) =
+                    (over(scores, worst.name, bound), rounded(bound.max(worst.limit)));
+                let complaint =
+                    format!("{word} {run}: {worst} at worst, and over {bound} on {hits} of {seeds} seeds");
+                verdict.take(now.rise_since(before), complaint)
+            });
         }
-        let mended = listed.filter(|miss| miss.is_mended(scores, &mut more));
-        complaints.extend(mended.map(|miss| format!("MENDED {run}: {} keeps to its limit", miss.figure)));
-        complaints
+        for miss in listed.filter(|miss| over(scores, &miss.figure, 0.0).hits == 0) {
+            let rise = match over(scores, &miss.figure, 0.0).others().rise_since(miss.missed.others()) {
+                Rise::Yes if scores.len() < MORE_SEEDS[0] => Rise::Perhaps,
+                rise => rise,
+            };
+            verdict.take(rise, format!("MENDED {run}: {} keeps to its limit", miss.figure));
+        }
+        verdict
     }
 }
 
 /// How the misses in the `scores` of a run would be listed.
 pub fn lines_of(test: &str, run: &str, scores: &[Score]) -> Vec<String> {
     let line = |Figure { name, value, limit }: &Figure| {
-        let figures = || scores.iter().filter_map(|score| score.get(name));
-        let best = figures().map(|figure| figure.value).fold(f64::INFINITY, f64::min);
-        let ([limit, best, worst], missed) =
-            ([*limit, best, *value].map(rounded), figures().filter(|it| it.is_miss()).count());
-        format!("{test} | {run} | {name} | {limit} | {best} to {worst} | {missed} of {}", scores.len())
+        let mut values = Vec::from_iter(scores.iter().filter_map(|score| Some(score.get(name)?.value)));
+        values.sort_by(f64::total_cmp);
+        let [limit, median, worst] = [*limit, values[values.len() / 2], *value].map(rounded);
+        let Tally { hits, seeds } = over(scores, name, 0.0);
+        format!("{test} | {run} | {name} | {limit} | {median} | {worst} | {hits} of {seeds}")
     };
     Score::worst(scores).figures().iter().filter(|figure| figure.is_miss()).map(line).collect()
 }
 
-fn is_of(line: &str, test: &str) -> bool {
-    line.split(" | ").next() == Some(test)
-}
-
 mod tests {
+    use tickproof_market::Random;
+
     use super::*;
 
     fn score(name: &'static str, value: f64) -> Score {
@@ -149,54 +157,84 @@ mod tests {
         score
     }
 
-    /// The verdicts on seeds with these `waits`, after others were `recorded`. Further seeds wait `later`.
-    fn verdicts(recorded: &[f64], waits: &[f64], later: f64) -> String {
-        let scores = |waits: &[f64]| Vec::from_iter(waits.iter().map(|wait| score("wait", *wait)));
-        let known = Known::parse(&lines_of("test", "run", &scores(recorded)).join("\n"), "test");
-        let complaints = known.complaints("run", &scores(waits), std::iter::repeat(score("wait", later)));
-        Vec::from_iter(complaints.iter().filter_map(|it| it.split(' ').next())).join(" ")
-    }
-
-    #[test]
-    fn the_worst_seed_counts() {
-        assert_eq!(verdicts(&[1.0], &[1.0, 1.0, 1.0], 9.0), "");
-        assert_eq!(verdicts(&[1.0], &[1.0, 1.01, 1.0], 1.0), "MISSED");
-    }
-
-    #[test]
-    fn a_listed_miss_fails_when_it_gets_much_worse() {
-        for (best, ceiling) in [(4.0, 4.4), (3.0, 5.0), (1.2, 6.0)] {
-            assert_eq!(verdicts(&[best, 4.0], &[best, ceiling - 0.01], best), "");
-            assert_eq!(verdicts(&[best, 4.0], &[best, ceiling + 0.01], best), "WORSE");
+    /// The first word of the verdict on a wait that is drawn from `now`, when 60 from `before` were recorded.
+    fn verdict(before: &mut dyn FnMut() -> f64, now: &mut dyn FnMut() -> f64) -> String {
+        let recorded = Vec::from_iter((0..60).map(|_| score("wait", before())));
+        let known = Known::parse(&lines_of("test", "run", &recorded).join("\n"), "test");
+        let (mut scores, mut seeds) = (Vec::new(), 6);
+        loop {
+            scores.resize_with(seeds, || score("wait", now()));
+            let verdict = known.verdict("run", &scores);
+            seeds = verdict.seeds_needed(seeds);
+            if seeds == scores.len() {
+                return verdict.complaints.concat().split(' ').next().unwrap().into();
+            }
         }
-        assert_eq!(verdicts(&[0.9, 0.9, 0.9, 1.2], &[1.2; 3], 1.2), "WORSE");
-        assert_eq!(verdicts(&[0.9, 0.9, 0.9, 1.2], &[1.2; 3], 0.9), "");
+    }
+
+    /// The same for waits that repeat.
+    fn cycles(before: &[f64], now: &[f64]) -> String {
+        let [mut before, mut now] = [before, now].map(|waits| waits.iter().cycle());
+        verdict(&mut || *before.next().unwrap(), &mut || *now.next().unwrap())
+    }
+
+    /// How many of 2,000 verdicts complain, if waits are spread evenly over a span of 1 that ends so far past the limit.
+    fn complaints(before: f64, now: f64) -> usize {
+        let [mut first, mut second] = [1, 2].map(|key| Random::keyed(0, key));
+        let complains = |_: &i32| {
+            !verdict(&mut || before + first.within(0.0, 1.0), &mut || now + second.within(0.0, 1.0))
+                .is_empty()
+        };
+        (0..2000).filter(complains).count()
     }
 
     #[test]
-    fn no_line_excuses_a_lack_of_progress() {
-        assert_eq!(verdicts(&[1.2, 2.0], &[f64::INFINITY], 1.2), "BROKEN");
+    fn an_unlisted_figure_fails_if_it_misses_on_a_third_of_the_seeds() {
+        assert_eq!(cycles(&[1.0], &[1.0]), "");
+        assert_eq!(cycles(&[1.0], &[1.01, 1.0, 1.0]), "MISSED");
+        assert_eq!(cycles(&[1.0], &[[1.01].as_slice(), &[1.0; 19]].concat()), "");
+    }
+
+    #[test]
+    fn a_listed_miss_fails_when_it_spreads_or_its_median_or_its_worst_grows() {
+        assert_eq!(cycles(&[0.9, 0.9, 0.9, 1.2], &[0.9, 1.2, 0.9, 0.9]), "");
+        assert_eq!(cycles(&[0.9, 0.9, 0.9, 1.2], &[1.2, 1.2, 0.9]), "WORSE");
+        assert_eq!(cycles(&[2.0, 2.0, 9.0], &[2.19]), "");
+        assert_eq!(cycles(&[2.0, 2.0, 9.0], &[2.21]), "WORSE");
+        assert_eq!(cycles(&[2.0, 2.0, 9.0], &[9.89, 2.0, 2.0]), "");
+        assert_eq!(cycles(&[2.0, 2.0, 9.0], &[9.91, 2.0, 2.0]), "WORSE");
+    }
+
+    #[test]
+    fn luck_seldom_fails_a_figure_and_a_change_nearly_always_does() {
+        assert!([0.02, 0.05, 0.2, 0.5, 0.9].map(|share| complaints(share, share)).iter().sum::<usize>() <= 5);
+        // One that misses on 40% of the seeds escapes only by passing all of the first six, 47 times in 1,000.
+        assert!(complaints(0.0, 0.4) > 1860);
+    }
+
+    #[test]
+    fn neither_a_line_nor_luck_excuses_a_lack_of_progress() {
+        let once = [[1.2].as_slice(), &[0.9; 18], &[f64::INFINITY]].concat();
+        assert_eq!([cycles(&[1.2, 2.0], &[f64::INFINITY, 1.2]), cycles(&[0.9], &once)], ["BROKEN"; 2]);
         let (known, mut score) =
-            (Known::parse("test | run | stuck | 0 | 1 to 1 | 1 of 1", "test"), Score::default());
+            (Known::parse("test | run | stuck | 0 | 1 | 1 | 1 of 1", "test"), Score::default());
         score.none("stuck", 1);
-        assert!(known.complaints("run", &[score], std::iter::empty())[0].starts_with("BROKEN"));
+        assert!(known.verdict("run", &[score]).complaints[0].starts_with("BROKEN"));
     }
 
     #[test]
-    fn a_listed_miss_fails_when_it_passes_unless_that_is_luck() {
-        let (usual, rare) = ([0.9, 1.2, 1.2, 1.2], [0.9, 0.9, 0.9, 1.2]);
-        assert_eq!(verdicts(&usual, &[0.9; 3], 0.9), "MENDED");
-        assert_eq!(verdicts(&usual, &[0.9; 3], 1.2), "");
-        assert_eq!(verdicts(&rare, &[0.9; 3], 0.9), "");
-        assert_eq!(verdicts(&rare, &[0.5; 3], 1.2), "MENDED");
+    fn a_listed_miss_is_mended_only_if_it_keeps_to_its_limit_on_twenty_seeds() {
+        assert_eq!(cycles(&[1.2], &[0.9]), "MENDED");
+        assert_eq!(cycles(&[1.2], &[[0.9; 19].as_slice(), &[1.2]].concat()), "");
     }
 
     #[test]
     fn a_line_excuses_no_other_figure_run_or_test() {
-        let line = "test | run | wait | 1 | 2 to 2 | 1 of 1";
+        let line = "test | run | wait | 1 | 2 | 2 | 20 of 20";
         let count = |test, run, name| {
-            let scores = [score("wait", 2.0), score(name, 2.0)];
-            Known::parse(line, test).complaints(run, &scores, std::iter::empty()).len()
+            let mut score = score("wait", 2.0);
+            score.at_most(name, 2.0, 1.0);
+            Known::parse(line, test).verdict(run, &vec![score; 6]).complaints.len()
         };
         assert_eq!(count("test", "run", "wait"), 0);
         assert_eq!(

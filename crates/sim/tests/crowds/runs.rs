@@ -1,4 +1,4 @@
-//! Plays a test's runs on several seeds, bounds their packets, and judges the worst figures.
+//! Plays a test's runs on several seeds, bounds their packets, and plays more seeds of a run while its verdict is in doubt.
 
 use std::fmt::Debug;
 use std::ops::Range;
@@ -37,7 +37,7 @@ pub fn each(base: Setup, [first, second, third, fourth]: [Bottleneck; 4]) -> [Se
     )
 }
 
-/// Fails unless `case` keeps to its limits in every run and seed, or misses them just as `known-misses.txt` says.
+/// Fails if `case` misses a limit more often or by more than `known-misses.txt` and luck explain.
 #[track_caller]
 pub fn judge(setups: &[Setup], case: impl Fn(&mut Crowd, &mut Score) + Sync) {
     judge_with(setups, &[()], |crowd, score, ()| case(crowd, score));
@@ -69,16 +69,24 @@ pub fn judge_with<V: Copy + Debug + Sync>(
         println!("{test} | {name} | seed {seed} | {score}");
         score
     };
-    let seeds = seeds_or(SEEDS);
-    let jobs = (0..runs.len()).flat_map(|run| seeds.clone().map(move |seed| (run, seed)));
-    let scores = in_parallel(jobs, |(run, seed)| play(run, seed));
-    let by_run = || runs.iter().map(|(name, ..)| name.as_str()).zip(scores.chunks(seeds.clone().count()));
+    let (seeds, known) = (seeds_or(SEEDS), Known::of(&test));
+    let (mut scores, mut needed) = (vec![Vec::new(); runs.len()], vec![seeds.clone().count(); runs.len()]);
+    while (0..runs.len()).any(|run| scores[run].len() < needed[run]) {
+        let jobs =
+            (0..runs.len()).flat_map(|run| (scores[run].len()..needed[run]).map(move |turn| (run, turn)));
+        for (run, score) in in_parallel(jobs, |(run, turn)| (run, play(run, seeds.start + turn as u64))) {
+            scores[run].push(score);
+        }
+        // Fewer seeds than usual are for looking at those alone.
+        for run in (0..runs.len()).filter(|run| scores[*run].len() >= SEEDS.count()) {
+            needed[run] = known.verdict(&runs[run].0, &scores[run]).seeds_needed(scores[run].len());
+        }
+    }
 
-    let known = Known::of(&test);
-    let mut complaints = known.strays(&Vec::from_iter(by_run().map(|(name, _)| name)));
-    for (run, (name, scores)) in by_run().enumerate() {
+    let mut complaints = known.strays(&Vec::from_iter(runs.iter().map(|(name, ..)| name.as_str())));
+    for ((name, ..), scores) in runs.iter().zip(&scores) {
         lines_of(&test, name, scores).iter().for_each(|line| println!("as a line: {line}"));
-        complaints.extend(known.complaints(name, scores, (seeds.end..).map(|seed| play(run, seed))));
+        complaints.extend(known.verdict(name, scores).complaints);
     }
     assert!(complaints.is_empty(), "\n{}\ndocs/simulation.md says what to do.", complaints.join("\n"));
 }

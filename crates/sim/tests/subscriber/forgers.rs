@@ -7,6 +7,8 @@ use tickproof_sim::judge::assert_well;
 
 use crate::support::*;
 
+const BY_THE_DIRECTORY: &str = "SELECT vwap FROM trades WINDOW 2s EVERY 1s";
+
 /// It looks like an update of a later stint, which may be of another history.
 fn put_stamped(update: Update<'_>, out: &mut Vec<u8>) {
     let proof = [&[7][..], &[0xff; 8], &[0x7f; 24]].concat();
@@ -15,7 +17,7 @@ fn put_stamped(update: Update<'_>, out: &mut Vec<u8>) {
 
 fn after_forgeries(datagrams: bool, rewrite: fn(Update<'_>, &mut Vec<u8>)) -> World {
     let mut world = started(datagrams, 2);
-    world.join(&[EVERY_SECOND]);
+    world.join(&[BY_THE_DIRECTORY]);
     world.run(3000);
     world.conduct(0).rewrites = Some(rewrite);
     world.run(4000);

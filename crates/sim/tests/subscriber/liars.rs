@@ -55,6 +55,26 @@ fn every_kind_of_liar_serves_for_a_second_and_is_left_before_anything_is_stale()
 }
 
 #[test]
+fn false_quotes_and_movers_are_caught_by_their_signature() {
+    const LIST: &str = "SELECT symbol, last, high FROM trades WHERE symbol IN ('GOLD', 'TIN') GROUP BY symbol \
+                        SINCE EACH 1m EVERY 500ms";
+    const FAR_ALERT: &str = "SELECT * FROM trades WHERE symbol = 'COPPER' AND price > 9900 WINDOW 3s";
+    let lies = [Mode::FalseQuote, Mode::Drop, Mode::Forge, Mode::Alter].map(|mode| (mode, LIST));
+    let to_alerts = [(Mode::FalseMovers, TRADES), (Mode::FalseMovers, FAR_ALERT), (Mode::Forge, FAR_ALERT)];
+    for (mode, query) in lies.into_iter().chain(to_alerts) {
+        let mut world = started(DATAGRAMS, 2);
+        (world.exchange.trading, world.conduct(0).lie) = (Trading::Few(40), Some(mode));
+        world.join(&[query]);
+        world.run(8000);
+        assert_well(&world);
+        let (user, rejections) = (&world.users[0], world.users[0].rejections());
+        assert_eq!(user.switches(), [(0, 1)], "{mode}: {query}");
+        let is_caught = matches!(rejections[..], [(0, Rejection::WrongRoot | Rejection::BadSignature)]);
+        assert!(is_caught, "{mode}: {query}: {rejections:?}");
+    }
+}
+
+#[test]
 fn in_an_empty_market_nothing_can_be_dropped_or_altered_and_the_other_lies_are_still_told() {
     for mode in FALSIFY {
         let mut world = genesis(DATAGRAMS, 2);

@@ -58,14 +58,14 @@ fn nothing_waits_at_a_relay_whose_feed_is_late() {
 }
 
 #[test]
-fn nothing_waits_for_a_minute_after_a_datagram_is_lost() {
+fn nothing_waits_for_a_minute_after_repeated_losses() {
     let mut world = settled(SILENT, 5);
-    for (is_cut, milliseconds) in [(true, 200), (false, 55_000)] {
-        world.net.accesses.iter_mut().for_each(|access| access.cut_down = is_cut);
+    for (loss, milliseconds) in [(0.05, 30_000), (0.0, 30_000)] {
+        world.net.lines[0].impairment.loss = loss;
         world.run(milliseconds);
     }
-    assert!(!DATAGRAMS || world.users.iter().all(|user| packets(user) == 200));
-    world.run(40_000);
-    let packets = Vec::from_iter(world.users.iter().map(packets));
-    assert!(packets.iter().all(|packets| *packets < 105), "{packets:?}");
+    let all = |world: &World| Vec::from_iter(world.users.iter().map(packets));
+    assert!(!DATAGRAMS || all(&world) == [200; 10], "{:?}", all(&world));
+    world.run(55_000);
+    assert!(all(&world).iter().all(|packets| *packets < 105), "{:?}", all(&world));
 }

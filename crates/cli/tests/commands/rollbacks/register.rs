@@ -85,6 +85,10 @@ fn signer(feed: &Feed, root: &RootKey) -> Signer {
     Signer::new(&[7; 32], root.delegate(feed, 1, PublicKey::of(&[7; 32]), Epoch(0), Epoch(1 << 30))).unwrap()
 }
 
+fn root_key(network: &Network) -> RootKey {
+    Operator::load(network.dir().join("operator.toml")).unwrap().root_key()
+}
+
 /// An address that leads to whichever machine the test chooses.
 struct Switch(Arc<Mutex<String>>);
 
@@ -213,11 +217,8 @@ fn members_that_outlive_a_recovery_sign_and_acknowledge_nothing() {
 fn a_leader_stops_at_a_mark_of_its_own_term_that_is_not_of_its_log() {
     let network = Network::with(three_witnesses);
     publish(&network, "before", 1);
-    let secrets = fs::read_to_string(network.dir().join("operator.toml")).unwrap();
-    let root = secrets.lines().find_map(|line| line.strip_prefix("root_key = ")).unwrap().trim_matches('"');
-    let root = std::array::from_fn(|at| u8::from_str_radix(&root[2 * at..][..2], 16).unwrap());
     let feed = network.feed_file().feed;
-    let signer = signer(&feed, &RootKey::new(&root));
+    let signer = signer(&feed, &root_key(&network));
     wait_until("the witness takes another history's mark", || {
         let Some(held) = register(&network, WITNESSES[0]).mark else { return false };
         let change = Change { index: held.index + 1000, hash: Digest::default(), replaces: Some(held) };
@@ -287,24 +288,50 @@ fn the_leader_and_a_witness_that_are_rolled_back_together_lose_nothing() {
     scene.finish();
 }
 
-#[test]
-#[ignore = "long"]
-fn a_witness_that_shows_a_forged_mark_stops_nothing_and_counts_for_nothing() {
-    let network = Network::with(three_witnesses);
-    let (root, dir) = (RootKey::new(&[9; 32]), tempfile::tempdir().unwrap());
-    let (feed, listener) = (
+/// A folder whose register has a mark of no log, with this ballot and under the first key of this root.
+fn forged_register(network: &Network, root: &RootKey, ballot: (u64, u64)) -> tempfile::TempDir {
+    let (feed, listener, dir) = (
         Feed { root_key: root.public(), ..network.feed_file().feed },
         TcpListener::bind("127.0.0.1:0").unwrap(),
+        tempfile::tempdir().unwrap(),
     );
     let address = listener.local_addr().unwrap().to_string();
-    let credentials = Some(Credentials::issue(&feed, &root, &address, Holder::Operator, 1));
+    let credentials = Some(Credentials::issue(&feed, root, &address, Holder::Operator, 1));
     let config = Config::new(FeedFile::new(feed, vec![address.clone()], Vec::new()), dir.path());
     let forger = Follower::start(Config { credentials, ..config }, |_| {}).unwrap();
     forger.listen(listener).unwrap();
     let change = Change { index: 1 << 40, hash: Digest::default(), replaces: None };
-    let offer = SignedOffer::new(&feed, &signer(&feed, &root), (1 << 40, 0), Some(change));
+    let offer = SignedOffer::new(&feed, &signer(&feed, root), ballot, Some(change));
     block_on(Link::new(&feed, &address).call(Some(&offer))).unwrap();
+    dir
+}
 
+#[test]
+#[ignore = "long"]
+#[should_panic(expected = "it has stopped the feed")]
+fn known_issue_a_witness_that_lies_with_a_retired_key_stops_nothing() {
+    let network = Network::with(three_witnesses);
+    network.operate(&["keys", "rotate"]).succeeds();
+    let term = register(&network, WITNESSES[0]).term.unwrap();
+    let dir = forged_register(&network, &root_key(&network), (term.number, term.leader));
+    network.kill(WITNESSES[1]).unwrap();
+    fs::copy(dir.path().join("register"), network.node(WITNESSES[1]).data_dir.join("register")).unwrap();
+    network.restart(WITNESSES[1]).unwrap();
+    register(&network, WITNESSES[1]);
+    let (later, mut has_stopped) = (next_epoch(&network) + 100, false);
+    wait_until("the feed goes on or stops", || {
+        let says = |it: &NodeStatus| it.waiting.as_ref().is_some_and(|why| why.contains("rolled back"));
+        has_stopped = statuses(&network).iter().any(says);
+        has_stopped || next_epoch(&network) > later
+    });
+    assert!(!has_stopped, "it has stopped the feed");
+}
+
+#[test]
+#[ignore = "long"]
+fn a_witness_that_shows_a_forged_mark_stops_nothing_and_counts_for_nothing() {
+    let network = Network::with(three_witnesses);
+    let dir = forged_register(&network, &RootKey::new(&[9; 32]), (1 << 40, 0));
     let mut scene = Scene::start(network.dir(), || network.watch(&[0], &[]));
     network.kill(WITNESSES[1]).unwrap();
     fs::copy(dir.path().join("register"), network.node(WITNESSES[1]).data_dir.join("register")).unwrap();

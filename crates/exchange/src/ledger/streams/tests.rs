@@ -347,3 +347,18 @@ fn a_recovered_stream_resumes_exactly_where_the_history_ends_or_not_at_all() {
         }
     }
 }
+
+#[test]
+fn every_round_of_the_roll_call_names_every_stream_present_or_forgotten() {
+    let (mut streams, count) = (with_a_publisher(), 5 * MAX_STREAMS as u64);
+    for writer in 0..count {
+        open(&mut streams, &writer.to_string(), 5000 + writer, Mode::New).unwrap();
+        assert!(publish(&mut streams, 5000 + writer, 1));
+    }
+    let mut call = crate::ledger::RollCall::default();
+    for _ in 0..3 {
+        let named =
+            BTreeSet::from_iter((0..256).flat_map(|_| call.next(&streams)).map(|(_, (_, name))| name));
+        assert_eq!(named, (0..count).map(|writer| checksum(&writer.to_string())).collect());
+    }
+}

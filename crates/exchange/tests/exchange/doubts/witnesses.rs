@@ -317,3 +317,28 @@ fn so_do_empty_members_beside_one_that_is_restored_and_after_they_restart_withou
     assert_wait_for_the_added_witness(&cluster, &[1, 2]);
     finish_with_the_added_witness(cluster);
 }
+
+#[test]
+#[ignore = "long"]
+fn a_witness_that_was_replaced_since_the_backup_is_neither_awaited_nor_counted_as_lost() {
+    let mut cluster = Cluster::with_witnesses(3, 3);
+    let (backup, [replaced, lost]) =
+        (cluster.dir.path().join("backup"), [2, 1].map(|at| cluster.witnesses[at].address.clone()));
+    cluster.runtime.block_on(cluster.operator().backup(&backup)).unwrap();
+    cluster.add_witness(Some(&replaced));
+    drop(cluster.witnesses.remove(2));
+    cluster.stream("since").publish(5);
+    cluster.join_only(&[]);
+    cluster.assert_halted();
+    cluster.witnesses.iter().for_each(|witness| witness.catch_up(&cluster));
+    cluster.kill(&ALL);
+    cluster.heal();
+    drop(cluster.witnesses.remove(1));
+    for id in ALL {
+        cluster.wipe(id);
+        cluster.runtime.block_on(tickproof_exchange::restore(&cluster.node_file(id), &backup)).unwrap();
+        cluster.restart(id);
+    }
+    cluster.recover(&[&lost]);
+    assert_eq!(cluster.recovered().unwrap().trades, 5);
+}

@@ -1,20 +1,16 @@
 //! Which relay to be at while home serves, and which to keep as the standby. See `docs/placement.md`.
 
-mod pings;
-pub(super) mod ranking;
-
 use std::sync::Arc;
 
-pub(super) use pings::Pings;
 use rand::Rng;
 use tickproof_core::{MS, NEVER, Nanos, SECOND};
 use tickproof_protocol::Backoff;
 
-use self::ranking::REST;
-use super::contact::{Role, Transport};
-use super::search::usable;
-use super::{Choice, Subscriber};
-use crate::tuning::{PATIENT, PREFERRED, RENEWAL};
+use super::Subscriber;
+use super::options::Choice;
+use super::state::{REST, Role};
+use super::transport::Transport;
+use crate::tuning::{PATIENT, PREFERRED};
 
 /// Home is slow if another relay's updates come this much sooner. A place in a busy relay's queue explains less.
 pub(super) const SLOW: Nanos = 100 * MS;
@@ -31,24 +27,6 @@ const LEAVING: (Backoff, u32) = (Backoff { first: 600 * MS, ..PATIENT }, 8);
 /// A subscriber with more queries moves only if it must, since the move would make some of them late.
 const MAX_MOVED_QUERIES: usize = 256;
 
-#[derive(Debug, Default)]
-pub(super) struct Placement {
-    /// When to ask a successor, if home is to be left, and how many have been asked since a home was last kept for long.
-    leave_at: Nanos,
-    tries: u32,
-    moved_at: Nanos,
-    /// When to look for a better relay, and how many looks in a row have asked none.
-    look_at: Nanos,
-    idle_looks: u32,
-    wary_until: Nanos,
-    /// When to see whether the standby is the right one, and how many have been tried in vain.
-    seek_at: Nanos,
-    seeks: u32,
-    /// When to ping the standby, and from when home may be nudged.
-    ping_at: Nanos,
-    nudge_at: Nanos,
-}
-
 /// Why home should be left although it serves.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Wish {
@@ -57,49 +35,26 @@ enum Wish {
     Datagrams,
 }
 
-impl Placement {
-    pub fn hurry(&mut self, at: Nanos) {
-        (self.leave_at, self.tries) = (at, 0);
-    }
-
-    /// Whether home has been kept for long.
-    pub fn has_settled(&self, now: Nanos) -> bool {
-        now - self.moved_at > PREFERRED.longest
-    }
-}
-
 impl Subscriber {
-    /// Leaves the time of an outage out, or a crowd would ping and move together just as it catches up.
-    pub(super) fn put_off_placement(&mut self, searched: Nanos) {
-        self.placement.look_at += searched;
-        self.placement.seek_at += searched;
-        self.placement.ping_at += searched.min(RENEWAL);
-    }
-
     /// Call after a move. Tries of a successor go on backing off unless the last home was kept for long.
     pub(super) fn plan_placement(&mut self, now: Nanos) {
         if self.placement.has_settled(now) {
             self.placement.tries = 0;
         }
         (self.placement.moved_at, self.placement.leave_at) = (now, now + self.successor_pause());
-        let home = self.home().map(|home| &self.contacts[home].relay);
-        if let Some(standby) = self.standby().filter(|standby| Some(&self.contacts[*standby].relay) == home) {
+        let home = self.home().map(|home| self.contacts[home].relay());
+        if let Some(standby) = self.standby().filter(|standby| Some(self.contacts[*standby].relay()) == home)
+        {
             self.release(standby, now);
         }
         // A crowd that has failed over is left to catch up, and for longer if each new standby takes a handshake.
-        let seek = match self.home().map(|home| self.contacts[home].transport) {
-            _ if self.announced.is_none() || self.search.noticed_at.is_none() => 0..FIRST_STANDBY,
+        let seek = match self.home().map(|home| self.contacts[home].link.transport()) {
+            _ if self.announced.is_none() || self.search.noticed_at().is_none() => 0..FIRST_STANDBY,
             Some(Transport::Datagrams) => 2 * FIRST_STANDBY..REST.first / 2,
             _ => 2 * FIRST_STANDBY..REST.first * 3 / 2,
         };
         self.placement.seek_at = now + self.random.random_range(seek);
         self.placement.look_at = now + self.random.random_range(LOOK_EVERY / 2..LOOK_EVERY * 3 / 2);
-    }
-
-    /// When placement next has something to do.
-    pub(super) fn placement_at(&self) -> Nanos {
-        let Placement { leave_at, look_at, seek_at, ping_at, .. } = self.placement;
-        leave_at.min(look_at).min(seek_at).min(ping_at)
     }
 
     /// Does the first thing that is due.
@@ -135,7 +90,7 @@ impl Subscriber {
                 self.placement.wary_until = now + WARY;
             }
             self.relays.note_failure(
-                &contact.relay,
+                contact.relay(),
                 has_misled,
                 self.random.random(),
                 now.max(contact.active_at),
@@ -145,16 +100,6 @@ impl Subscriber {
 
     pub(super) fn has_just_moved(&self, now: Nanos) -> bool {
         self.counts.moves > 0 && now - self.placement.moved_at < PATIENT.longest
-    }
-
-    /// Whether the search for a standby has been in vain while home served. The other relays may take no datagrams.
-    pub(super) fn others_ignore_pings(&self, now: Nanos) -> bool {
-        let others = self.relays.count().saturating_sub(1);
-        let all_have_failed =
-            |home: usize| self.relays.standby_for(&self.contacts[home].relay, now).is_none();
-        others > 0
-            && (self.placement.seeks as usize >= others.min(2)
-                || (others <= 2 && self.home().is_some_and(all_have_failed)))
     }
 
     /// Whether another relay is wanted for more than speed.
@@ -172,13 +117,13 @@ impl Subscriber {
     }
 
     /// Dismisses a contact that has done nothing wrong.
-    fn release(&mut self, contact: usize, now: Nanos) {
+    pub(super) fn release(&mut self, contact: usize, now: Nanos) {
         self.contacts[contact].role = Role::Dismissed;
         self.dismiss(contact, now);
     }
 
     /// Whether the subscriber may move of its own accord.
-    fn may_choose(&self, now: Nanos) -> bool {
+    pub(super) fn may_choose(&self, now: Nanos) -> bool {
         self.relays.choice == Choice::Spread
             && self.relays.prefer.is_none()
             && self.queries.len() <= MAX_MOVED_QUERIES
@@ -186,14 +131,14 @@ impl Subscriber {
     }
 
     /// Whether it may move to a relay that has not proven to be quicker.
-    fn may_drift(&self, now: Nanos) -> bool {
+    pub(super) fn may_drift(&self, now: Nanos) -> bool {
         now >= self.placement.wary_until && self.may_choose(now)
     }
 
     fn seek_standby(&mut self, home: usize, now: Nanos) {
         self.placement.seek_at = now + self.pause(REST, self.placement.seeks / SELDOM);
-        let relay = self.contacts[home].relay.clone();
-        let held = self.standby().map(|standby| &self.contacts[standby].relay);
+        let relay = self.contacts[home].relay().clone();
+        let held = self.standby().map(|standby| self.contacts[standby].relay());
         let Some(wanted) = self.relays.standby_for(&relay, now).filter(|it| Some(*it) != held).cloned()
         else {
             return;
@@ -208,12 +153,13 @@ impl Subscriber {
     fn look(&mut self, home: usize, now: Nanos) {
         self.placement.look_at = now + self.pause(Backoff::steady(LOOK_EVERY), 0);
         self.placement.idle_looks += 1;
-        let (relay, may_choose) = (self.contacts[home].relay.clone(), self.may_drift(now));
-        let by_stream = if self.contacts[home].transport == Transport::Stream { SELDOM } else { 1 };
+        let (relay, may_choose) = (self.contacts[home].relay().clone(), self.may_drift(now));
+        let by_stream = if self.contacts[home].link.transport() == Transport::Stream { SELDOM } else { 1 };
         let is_worth =
             |other: &&Arc<str>| self.placement.idle_looks >= by_stream || self.relays.has_region(other);
         let better = self.relays.first_choice(&relay, now).filter(|first| **first != relay && may_choose);
-        if let Some(standby) = self.standby().filter(|standby| Some(&self.contacts[*standby].relay) == better)
+        if let Some(standby) =
+            self.standby().filter(|standby| Some(self.contacts[*standby].relay()) == better)
         {
             return self.drift_to(standby, now);
         }
@@ -229,17 +175,17 @@ impl Subscriber {
     }
 
     fn ask_successor(&mut self, home: usize, now: Nanos) {
-        let (wish, tries, relay) = (self.wish(), self.placement.tries, self.contacts[home].relay.clone());
+        let (wish, tries, relay) = (self.wish(), self.placement.tries, self.contacts[home].relay().clone());
         self.placement.tries = if wish.is_some() { tries.saturating_add(1) } else { 0 };
         self.placement.leave_at = now + self.successor_pause();
-        if let Some(standby) = self.standby().filter(|_| !crate::on!("nostandby") && wish == Some(Wish::Leave)) {
+        if let Some(standby) = self.contacts.find(Role::Standby).filter(|_| !crate::on!("nostandby") && wish == Some(Wish::Leave)) {
             let key_serial = self.lowest_serial();
             self.contacts[standby].enlist(Role::Successor, key_serial, now);
             return self.ask(standby, now);
         }
         let transport = match wish {
             Some(Wish::Datagrams) => Transport::Datagrams,
-            _ => self.contacts[home].transport,
+            _ => self.contacts[home].link.transport(),
         };
         // Behind a load balancer, a draining home's address leads to other machines. It has its turn after the others.
         let is_listed = !self.relays.is_unlisted(&relay) && self.may_be_home(&relay);
@@ -257,7 +203,7 @@ impl Subscriber {
             None => None,
         };
         if let Some(other) = other.filter(|other| !self.relays.is_shunned(other, now)) {
-            let transport = usable(transport, &other);
+            let transport = transport.towards(&other);
             let contact = self.add_contact(other, Role::Successor, transport, now);
             self.ask(contact, now);
         }
@@ -267,10 +213,11 @@ impl Subscriber {
         let home = &self.contacts[self.home()?];
         if self.home.is_leaving {
             Some(Wish::Leave)
-        } else if self.relays.prefer.as_ref().is_some_and(|preferred| *preferred != home.relay) {
+        } else if self.relays.prefer.as_ref().is_some_and(|preferred| preferred != home.relay()) {
             Some(Wish::Preferred)
         } else {
-            let could = self.datagrams && usable(Transport::Datagrams, &home.relay) != home.transport;
+            let could = self.transports.allows_datagrams()
+                && Transport::Datagrams.towards(home.relay()) != home.link.transport();
             could.then_some(Wish::Datagrams)
         }
     }
@@ -281,6 +228,18 @@ impl Subscriber {
             Some(_) => self.pause(PREFERRED, self.placement.tries),
             // The archive is left once it is no longer needed.
             None => self.pause(Backoff::steady(PREFERRED.longest), 0),
+        }
+    }
+
+    pub(super) fn leave_if_unlisted(&mut self, now: Nanos) {
+        self.note_caught_up(now);
+        let is_unlisted = |relay| self.relays.is_unlisted(relay) || !self.may_be_home(relay);
+        if let Some(standby) = self.standby().filter(|standby| is_unlisted(self.contacts[*standby].relay())) {
+            self.dismiss(standby, now);
+        }
+        let Some(home) = self.home().map(|home| self.contacts[home].relay()) else { return };
+        if self.relays.is_unlisted(home) || !self.may_be_home(home) {
+            self.plan_to_leave("it is no longer on the operator's list", now);
         }
     }
 }

@@ -7,8 +7,8 @@ use crate::tuning::{DEBT_PARTS, FREE_RETRIES};
 
 /// Each retry adds its cost to a debt, which passing time and results that are on time pay off. The pause before the
 /// next retry is a share of the debt. So the first retries are quick, and later ones come one cost apart.
-#[derive(Debug)]
-pub(super) struct Budget {
+#[derive(Clone, Copy, Debug)]
+pub struct Budget {
     /// When time alone will have paid the debt.
     paid_at: Nanos,
     ready_at: Nanos,

@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use tickproof_core::{Epoch, NEVER, Nanos, Progress, QueryId};
 
-use super::contact::Transport;
 use super::deadline::Timetable;
+use crate::subscriber::transport::Transport;
 use crate::tuning::{CATCH_UP_SPEED, FIRST_WINDOW_SPEED, FIRST_WINDOW_TIME, PIECE_TIME};
 
 #[derive(Debug)]
-pub(super) struct Tracked {
+pub struct Tracked {
     pub id: QueryId,
     /// The length of its text.
     pub text_bytes: usize,
@@ -23,7 +23,7 @@ pub(super) struct Tracked {
     pub is_dated: bool,
     /// Whether it has had a result on time.
     pub was_live: bool,
-    /// Whether relays are asked for it without `ON CHANGE`, since a home has been [far](super::contact::Contact::is_far).
+    /// Whether relays are asked for it without `ON CHANGE`, since a home has been far.
     pub is_eager: bool,
     pub added_at: Nanos,
     pub at_home: AtHome,
@@ -51,7 +51,7 @@ pub(super) struct Tracked {
     pub advanced_at: Nanos,
     /// When the first piece of its first window did, until it has the last.
     first_piece_at: Option<Nanos>,
-    /// Whether it is [set aside](super::aside).
+    /// Whether it is set aside.
     pub is_aside: bool,
     /// How often it has been refused since it last had an update, or was in no trouble.
     pub refusals: u32,
@@ -65,13 +65,31 @@ pub(super) struct Tracked {
 
 /// What home has of a query.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum AtHome {
+pub enum AtHome {
     Unasked,
     Asked(Transport),
-    /// It is not asked while the [carrier](super::carrier) sends the first window.
+    /// It is not asked while the carrier sends the first window.
     Carried,
     /// It has declined since then.
     Declined(Nanos),
+}
+
+/// Which queries the search is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Turn {
+    /// None is set aside.
+    All,
+    /// Those that are not set aside.
+    Others,
+    Aside,
+}
+
+impl Turn {
+    /// Whether the search has to look at `query`.
+    #[inline]
+    pub fn heeds(self, query: &Tracked) -> bool {
+        self != Self::Others || !query.is_aside
+    }
 }
 
 impl Tracked {
@@ -167,5 +185,10 @@ impl Tracked {
                 self.grace.min(active_at + 2 * timeout).max(timetable.deadline(due))
             }
         }
+    }
+
+    /// Until when a piece of its first window counts as under way on a stream.
+    pub fn piece_comes_until(&self) -> Nanos {
+        if self.is_joining { self.large_until.max(self.trains_until) } else { -NEVER }
     }
 }

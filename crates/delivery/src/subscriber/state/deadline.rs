@@ -2,13 +2,12 @@
 
 use tickproof_core::{Clock, Epoch, Nanos};
 
-use super::probation::Probation;
-use crate::tuning::{BEHIND, FIRST_PEAK, LONGEST_WAIT, MARGIN, PEAK_MEMORY, SHED_WAIT};
+use crate::tuning::{BEHIND, FIRST_PEAK, LONGEST_WAIT, MARGIN, PEAK_MEMORY, QUICK_STEPS, SHED_WAIT};
 
 /// What home's recent updates have shown. Lateness is kept as local time less exchange time, so that a new bound
 /// does not move it.
 #[derive(Debug, Default)]
-pub(super) struct Deadline {
+pub struct Deadline {
     /// The greatest recent lateness, and when it last faded.
     peak: Option<(Nanos, Nanos)>,
     /// The lateness of the last result.
@@ -30,9 +29,32 @@ pub(super) struct Deadline {
     pub probation: Option<Probation>,
 }
 
+/// A relay that takes over from a punctual home must at first be as punctual.
+///
+/// It has won one race, which a slow or lying relay can do by luck. So neither its lateness nor its excuses give it more
+/// time, and the next relay is asked as soon as a result is overdue.
+#[derive(Clone, Copy, Debug)]
+pub struct Probation {
+    /// The least lateness of the last punctual home, and what a longer path adds to that.
+    least: Nanos,
+    until: Nanos,
+    /// The steps that have been taken during it, in any number of searches.
+    steps: u32,
+    /// Whether the home before this one was that punctual home.
+    is_first: bool,
+}
+
+impl Probation {
+    /// Whether an update of home's ends it. If other relays have often been no quicker, asking them only adds to the load.
+    #[inline]
+    fn is_passed(&self, now: Nanos) -> bool {
+        now >= self.until || self.steps > QUICK_STEPS
+    }
+}
+
 /// The local times that go with epoch 0's result.
 #[derive(Clone, Copy)]
-pub(super) struct Timetable {
+pub struct Timetable {
     epoch: Nanos,
     /// When it is overdue, by what is usual for home and what home says.
     deadline: Nanos,
@@ -69,9 +91,41 @@ impl Deadline {
         if let Some((soonest, least)) = clock.latest_end(Epoch(0)).zip(least) {
             usual = usual.min((soonest + epoch).max(least + MARGIN) + MARGIN);
         }
-        if crate::on!("pat") && self.caught_up_at.is_some_and(|at| now - at < PEAK_MEMORY) && self.is_full { usual = usual.max(end + crate::knob!("pat") * 1_000_000); }
         let deadline = usual.clamp(if self.lacks_epoch { cap } else { end }, limit);
         Some(Timetable { epoch, deadline, cap, limit })
+    }
+
+    /// Whether home has yet to earn the right to hold up a search.
+    #[inline]
+    pub fn is_on_probation(&self, now: Nanos) -> bool {
+        self.probation.is_some_and(|probation| !probation.is_passed(now))
+    }
+
+    /// The probation of the next home, whose path is so much `longer`, if it is found by a search that `was_quick`.
+    ///
+    /// There is none after a late home, a long search or two probations in a row. All relays may be busy then, and a crowd
+    /// must not go on moving among them.
+    pub fn next_probation(&self, was_quick: bool, longer: Nanos, now: Nanos) -> Option<Probation> {
+        let least = match self.probation {
+            Some(last) => last.is_first.then_some(last.least),
+            None => self.least.filter(|_| was_quick && !self.is_known_late()),
+        }?;
+        Some(Probation {
+            least: least + longer.max(0),
+            until: now + PEAK_MEMORY,
+            steps: 0,
+            is_first: self.probation.is_none(),
+        })
+    }
+
+    pub fn note_step(&mut self) {
+        self.probation.iter_mut().for_each(|it| it.steps = it.steps.saturating_add(1));
+    }
+
+    /// Call when an update of home's has verified.
+    #[inline]
+    pub fn note_service(&mut self, now: Nanos) {
+        self.probation.take_if(|probation| probation.is_passed(now));
     }
 
     /// Whether home has said or shown that it is late, and so has not simply fallen silent.
@@ -117,10 +171,6 @@ impl Deadline {
     /// How much later than the quickest head home's updates come, at their best.
     pub fn lateness(&self, clock: &Clock) -> Nanos {
         self.least.zip(clock.latest_end(Epoch(0))).map_or(0, |(least, soonest)| least - soonest)
-    }
-
-    pub fn is_excused(&self) -> bool {
-        self.lacks_epoch || (crate::on!("fw") && self.is_full && self.probation.is_none())
     }
 
     pub fn lags(&self) -> bool {

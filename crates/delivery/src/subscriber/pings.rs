@@ -6,60 +6,37 @@ use rand::Rng;
 use tickproof_core::{Epoch, Nanos, SECOND};
 use tickproof_protocol::{Backoff, Pong, Request};
 
-use super::SLOW;
-use crate::subscriber::Subscriber;
-use crate::subscriber::aside::Turn;
-use crate::subscriber::contact::{Role, Transport};
-use crate::subscriber::query::{AtHome, Tracked};
-use crate::subscriber::search::usable;
+use super::Subscriber;
+use super::placement::SLOW;
+use super::state::{AtHome, Role, Tracked, Turn};
+use super::transport::Transport;
 use crate::tuning::{OPENING, RENEWAL};
 
 /// How soon a relay may be pinged again, and how many pings in a row the standby may miss.
 const PING_AGAIN: Nanos = 2 * SECOND;
 const MAX_MISSES: u8 = 3;
 
-/// What a contact's pings have shown.
-#[derive(Debug, Default)]
-pub struct Pings {
-    /// The number of the one that awaits its pong, and when it left, unless it waited for its connection.
-    awaited: Option<(u16, Option<Nanos>)>,
-    /// Those in a row that have not shown the relay ready.
-    misses: u8,
-    /// How long before home's update the last pong claimed that epoch. The relay may have had it for an epoch by then.
-    lead: Nanos,
-    /// The edge that the last pong claimed.
-    pub end: Epoch,
-    /// Whether its pongs have drawn the subscriber from a home that served.
-    pub(super) was_chosen: bool,
-}
-
-impl Pings {
-    pub fn is_awaited(&self) -> bool {
-        self.awaited.is_some()
-    }
-}
-
 impl Subscriber {
     /// Pings another relay, by the transport that works for `home`.
     pub(super) fn scout(&mut self, relay: Arc<str>, home: usize, now: Nanos) {
-        let transport = usable(self.contacts[home].transport, &relay);
+        let transport = self.contacts[home].link.transport().towards(&relay);
         let contact = self.add_contact(relay, Role::Scout, transport, now);
         self.ping(contact, now);
     }
 
-    pub(in crate::subscriber) fn ping(&mut self, index: usize, now: Nanos) {
+    pub(super) fn ping(&mut self, index: usize, now: Nanos) {
         self.ping_after(index, Vec::new(), now);
     }
 
     /// On a stream, the ping shares a packet with the `frames` before it.
-    pub(in crate::subscriber) fn ping_after(&mut self, index: usize, mut frames: Vec<u8>, now: Nanos) {
+    pub(super) fn ping_after(&mut self, index: usize, mut frames: Vec<u8>, now: Nanos) {
         let (number, contact) = (self.random.random_range(1..=u16::MAX), &mut self.contacts[index]);
-        let is_closed = contact.transport == Transport::Stream && contact.link.is_none();
+        let is_closed = contact.link.transport() == Transport::Stream && !contact.link.has_stream();
         contact.pings.awaited = Some((number, (!is_closed).then_some(now)));
-        if contact.transport == Transport::Datagrams {
+        if contact.link.transport() == Transport::Datagrams {
             return self.tell(index, Transport::Datagrams, &Request::Ping(number));
         } else if is_closed {
-            frames = self.open_link(index, now);
+            frames = self.contacts[index].link.open(&mut self.outbox, now);
         }
         Request::Ping(number).encode_frame(&mut frames);
         self.write(index, frames);
@@ -67,16 +44,16 @@ impl Subscriber {
 
     /// Call when something is first overdue. If home's stream has lost its last packet, only a later one shows that to TCP
     /// before its timeout of 200 ms. By then the standby would have taken over, so home is pinged to draw a packet.
-    pub(in crate::subscriber) fn nudge_home(&mut self, is_urgent: bool, now: Nanos) {
+    pub(super) fn nudge_home(&mut self, is_urgent: bool, now: Nanos) {
         let is_late_on_stream = |query: &Tracked| {
             query.at_home == AtHome::Asked(Transport::Stream) && query.late_at(self.timetable(now)) <= now
         };
         if let Some(home) = self.home()
-            && (self.contacts[home].transport == Transport::Stream
+            && (self.contacts[home].link.transport() == Transport::Stream
                 || self.queries.iter().any(is_late_on_stream))
             && is_urgent
             && !self.home.deadline.is_known_late()
-            && now >= self.placement.nudge_at.max(self.budget.ready_at())
+            && now >= self.placement.nudge_at.max(self.search.retry_at())
         {
             self.placement.nudge_at = now + PING_AGAIN;
             self.tell(home, Transport::Stream, &Request::Ping(0));
@@ -94,7 +71,7 @@ impl Subscriber {
     }
 
     /// Nothing in a pong is proven, so it only decides whether its own relay is worth asking.
-    pub(in crate::subscriber) fn read_pong(&mut self, index: usize, pong: Pong, now: Nanos) {
+    pub(super) fn read_pong(&mut self, index: usize, pong: Pong, now: Nanos) {
         let contact = &mut self.contacts[index];
         let Some((_, sent_at)) = contact.pings.awaited.take_if(|(number, _)| *number == pong.number) else {
             return;
@@ -103,17 +80,18 @@ impl Subscriber {
             self.keep_as_standby(index, now);
         }
         let contact = &mut self.contacts[index];
-        let (relay, role) = (contact.relay.clone(), contact.role);
+        let (relay, role) = (contact.relay().clone(), contact.role);
         let Some(sent_at) = sent_at else { return self.ping(index, now) };
-        contact.measure(now - sent_at);
+        contact.link.measure(now - sent_at);
         // The standby is pinged so often that its word alone would place its region.
         if role != Role::Standby && self.relays.note_round_trip(&relay, now - sent_at) {
             return self.ping(index, now);
         } else if !role.is_only_pinged() {
             return;
         }
-        (self.contacts[index].cookie, self.contacts[index].pings.end) = (pong.cookie, pong.end);
-        if role == Role::Standby && self.search.noticed_at.or(self.search.began_at).is_some() {
+        self.contacts[index].link.keep_cookie(pong.cookie);
+        self.contacts[index].pings.end = pong.end;
+        if role == Role::Standby && self.search.noticed_at().or(self.search.began_at()).is_some() {
             self.note_answer(now - sent_at, now);
             if self.turn != Turn::Aside {
                 return;
@@ -164,10 +142,10 @@ impl Subscriber {
     }
 
     fn place_scout(&mut self, index: usize, now: Nanos) {
-        let Some(home) = self.home().map(|home| &self.contacts[home].relay) else {
+        let Some(home) = self.home().map(|home| self.contacts[home].relay()) else {
             return self.release(index, now);
         };
-        let relay = Some(&self.contacts[index].relay);
+        let relay = Some(self.contacts[index].relay());
         if relay != Some(home) && relay == self.relays.first_choice(home, now) && self.may_drift(now) {
             self.drift_to(index, now);
         } else if relay == self.relays.standby_for(home, now) {
@@ -187,7 +165,7 @@ impl Subscriber {
     fn plan_ping(&mut self, standby: usize, pause: Nanos, now: Nanos) {
         let at = now + self.pause(Backoff::steady(pause), 0);
         let (clock, contact) = (self.verifier.clock(), &mut self.contacts[standby]);
-        let lead = self.home.deadline.lead(clock, Epoch(0), at + contact.round_trip).unwrap_or(0);
+        let lead = self.home.deadline.lead(clock, Epoch(0), at + contact.link.round_trip()).unwrap_or(0);
         (self.placement.ping_at, contact.pings.misses) =
             (at + (lead - SLOW * 11 / 10).rem_euclid(clock.span(1)), 0);
     }

@@ -13,7 +13,7 @@ const HALF_OF_NUMBERS: u8 = 128;
 
 /// A train of which some fragments have come.
 #[derive(Debug)]
-pub(super) struct Partial {
+pub struct Partial {
     number: u8,
     missing: u64,
     /// Each fragment has the room of a whole datagram, and its own length.
@@ -29,7 +29,7 @@ pub(super) struct Partial {
 /// A train that has just been repaired. If a fragment was only late, its second copy is still to come, and would look like
 /// a new train that lacks all the rest.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Joined {
+pub struct Joined {
     number: u8,
     until: Nanos,
 }
@@ -99,11 +99,6 @@ impl Partial {
             // A slow link, or a relay that sends the train in slices, looks just like a loss.
             _ => MARGIN + ANSWER_TIME,
         }
-    }
-
-    /// Whether its fragments have stopped coming.
-    pub fn is_due(&self, now: Nanos) -> bool {
-        self.ask_at <= now || self.ask_at == NEVER
     }
 
     /// Whether it must be forgotten now that `next` has come, before another train has its number. A relay that has gone on

@@ -6,10 +6,10 @@ use tickproof_protocol::Backoff;
 use crate::tuning::{PATIENT, RENEWAL, TIGHT_NONCE};
 
 /// How long after an answer the next is insisted on. That leaves time to find another relay before the bound lapses.
-pub(super) const NONCE_EVERY: Nanos = RENEWAL + RENEWAL / 2;
+const NONCE_EVERY: Nanos = RENEWAL + RENEWAL / 2;
 
 #[derive(Debug, Default)]
-pub(super) struct Nonces {
+pub struct Nonces {
     /// When to ask home, if none has been answered by then.
     ask_at: Nanos,
     /// Whether a Want has carried one ahead of that time. Only a prompt answer to that one counts.

@@ -6,17 +6,15 @@ use std::time::Duration;
 use tickproof_core::{Feed, Nanos, Rejection};
 use tickproof_protocol::{KnownRelays, RelayList};
 
-use super::contact::Transport;
-use super::placement::ranking::{Findings, kinship, rank};
-use super::{Choice, Shunned};
-use crate::tuning::SHUN;
+use super::ranking::{Findings, kinship, rank};
+use crate::subscriber::options::{Choice, Shunned};
+use crate::subscriber::transport::Transport;
+use crate::tuning::{QUICK_STEPS, SHUN};
 
 /// The preferred relay has one turn after this many of the list's, since it may be unlisted and the only one in reach.
 const LISTED_TURNS: u8 = 3;
-/// So many of a search's first steps avoid home's region and company, and relays that have lately failed.
-pub(super) const QUICK_STEPS: u32 = 3;
 
-pub(super) struct Relays {
+pub struct Relays {
     known: KnownRelays,
     pub choice: Choice,
     pub prefer: Option<Arc<str>>,
