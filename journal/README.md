@@ -129,6 +129,9 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | [on-change](on-change.md) | Results only on a change, with quiet epochs proven together |
 | [probe](probe.md) | Judging every relay, without blaming any for a halt or for the probe's own network |
 | [serve](serve.md) | Verifying once for a whole firm, and what an event's id holds |
+| [joining-in-one-request](joining-in-one-request.md) | A first Want offers its queries, and a page's URL carries it |
+| [far-and-lossy](far-and-lossy.md) | A lost packet costs one round trip, and only a path that loses them pays |
+| [past-chromiums-throttle](past-chromiums-throttle.md) | A page asks lost relays by plain requests |
 | [queries-aside](queries-aside.md) | A query that no relay serves has a search of its own |
 | [carrier](carrier.md) | A first window finishes at its relay when the live queries move
 | [queries-first-learn-the-present](queries-first-learn-the-present.md) | A query meets the present history before it gives a result |
