@@ -35,6 +35,7 @@ Those include the aligned queries' own wait, and quotes differ between the two b
 ## What it costs
 
 In the sweep's crowd of twice the processors' capacity, the share not held by datagram rose from 0.356 to 0.368 with offers, and to 0.380 with the early repair. That repair is now left out if home says that it is busy.
+A relay that is behind or busy also starts no offers, since their windows would share the time proof's place ahead of its live updates. That rule is from reading, and its gain was not measured.
 
 ## What was rejected
 

@@ -89,7 +89,10 @@ impl<S: Source> Relay<S> {
             .is_some_and(|lease| lease.is_open && lease.birth == asker.birth)
         {
             self.tell_evidence(asker.slot, Advice { resent: true, ..self.advice(asker.slot, now) }, evidence);
-            self.start_offers(asker.slot, evidence);
+            // Beside the proof, first windows would pass the updates that a busy relay owes.
+            if !self.queues.is_behind(now) && !self.advice(asker.slot, now).full {
+                self.start_offers(asker.slot, evidence);
+            }
             self.file(asker.slot, Queue::Repairs, now);
         }
     }
