@@ -35,6 +35,9 @@ const SLOW_MS: u64 = 250;
 /// and resume at slightly different moments.
 const SLOW_FOR: Duration = Duration::from_millis(500);
 
+/// After such a pause, the leader is the last to work the backlog off, since it also serves the publishers that have waited.
+const BACKLOG_TIME: Duration = Duration::from_secs(2);
+
 /// Late commits may as well come of a load that no member could carry, so a node gives way for them only this often.
 const BLAME_LINK_EVERY: Duration = Duration::from_secs(60);
 
@@ -97,7 +100,7 @@ impl Consensus {
     async fn watch_own_pace(&self, raft: &Raft, lacks: impl Fn() -> Option<Need>) {
         let (mut applying, mut committing) = (Lag::default(), Lag::default());
         let (mut alone_since, mut blamed_link) = (None, None::<Instant>);
-        let mut timed = None::<(Option<LogId>, Instant)>;
+        let (mut timed, mut shared_pause) = (None::<(Option<LogId>, Instant)>, None::<Instant>);
         let slow = Duration::from_millis(SLOW_MS);
         loop {
             // A node that gets too little of a processor is late for every timer. It holds its publishers back,
@@ -135,7 +138,10 @@ impl Consensus {
             let cause = own.or(link.then_some("link")).filter(|_| raft.is_leader());
             // A member that hears the witnesses trades even with this one in its majority.
             let is_outdone = need == Some(Need::Witnesses) && self.paces.lock().values().any(self::keeps_up);
-            if cause.is_none() || !(is_outdone || self.others_keep_up()) {
+            let is_alone = is_outdone || self.others_keep_up();
+            shared_pause = (disk && !is_alone).then(Instant::now).or(shared_pause);
+            let has_backlog = !disk && shared_pause.is_some_and(|at| at.elapsed() < BACKLOG_TIME);
+            if cause.is_none() || !is_alone || has_backlog {
                 alone_since = None;
             } else if alone_since.get_or_insert_with(Instant::now).elapsed() >= SLOW_FOR {
                 tracing::warn!(cause, "handing over the lead, since this node alone is slow");
