@@ -177,6 +177,7 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | [baseline](baseline.md) | The commit that speed is measured against, and the runs against it and the brokers |
 | [realistic-workloads](realistic-workloads.md) | Workloads that look like real audiences, and how 0.3.0 fares on them |
 | [audience-runs](audience-runs.md) | The new delivery and shared proofs against 0.3.0, on real processes |
+| [a-third-of-the-bytes](a-third-of-the-bytes.md) | Quotes against 0.5.0 on real processes: bytes, cores and waits |
 | [cheaper-swarm](cheaper-swarm.md) | A swarm at 0.6 of the CPU, against an aim of a third |
 | [simulator-costs](simulator-costs.md) | The simulator collapses where real relays do |
 | [crowd-tests](crowd-tests.md) | Named bottlenecks, several seeds, and listed misses. Its rule of the worst seed is superseded |

@@ -65,4 +65,5 @@ a test ended close to its checks, which come once a second. The test failed on a
 | **All that it proposed is committed, and it then applies nothing for 250 ms** | 0 of 300 |
 
 That rule has since given way to the one for a leader that alone is slow, which can still move the lead after such a pause. On three cores of a host with a load of about 75, the test passed in 15 of 15 runs by itself, and in 11 of 30 with three at a time.
-Each of those failures was a hand-over for `signing`, with the disks working again and the leader's timers taking 60 to 130 ms for 50. Probably the leader, whose one thread also serves the publishers, works the backlog off later than its followers. That was not traced, and nothing was changed.
+Each of those failures was a hand-over for `signing`, with the disks working again and the leader's timers taking 60 to 130 ms for 50. Probably the leader, whose one thread also serves the publishers, works the backlog off later than its followers. That was not traced. A build from before quotes failed as often, in 8 of 12 runs.
+A leader now gets 2 s for the backlog of a pause that the others shared. In alternated runs of three at a time, the test then passed 12 of 12, and 9 of 12 without that.
