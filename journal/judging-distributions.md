@@ -58,17 +58,18 @@ No figure missed on any of six seeds in those that passed, so the old rule would
 
 ## What quotes and lingering cost
 
-A link is sized from the undisturbed crowd. Quotes cut that crowd's bytes to 54%, and leave catch-ups and first windows as they were. These are one to eight seeds.
+A link is sized from the undisturbed crowd. Quotes cut that crowd's bytes to 54%, and leave catch-ups and first windows as they were. These are one to twenty seeds.
 
 | Case | Before | Now | With the feature off | With quotes, on the earlier link |
 |---|---|---|---|---|
 | Seconds to recover from a cut of 30 s, link half full | 12 | 23 to 26, with refusals | 10 | Under 15 |
+| Share late when a crowd rushes a shared link by stream | 0.009 | 0.05 | 0.01 | 0.04, and up to 46% of capacity is not held |
 | Seconds to recover from a crowd's joining, by stream behind a short queue (lingering) | 1.6 | Over 3 on half of the seeds, up to 18 | 1.5 | |
 | Packets in the busiest second of a cut, in the same setting (lingering; the limit is 21) | 19.5 | 21.1 | 19.1 | |
 | Undisturbed wait p99 on a far network, in ms (lingering) | 98 | 165 | | |
 
-The first three are known issues with expected failures, and their runs are judged as before with the feature off. The last is what lingering is for, so that run has its old limit without lingering, and an epoch more with it.
-Three rules did not mend the second case: to take a stream's ping for a loss, to stop lingering while the link loses or queues, and to linger only if a whole round trip fits.
+The first four are known issues with expected failures, and their runs are judged as before with the feature off. The last is what lingering is for, so that run has its old limit without lingering, and an epoch more with it.
+Three rules did not mend the third case: to take a stream's ping for a loss, to stop lingering while the link loses or queues, and to linger only if a whole round trip fits.
 
 ## Speed
 

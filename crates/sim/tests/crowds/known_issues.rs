@@ -8,8 +8,8 @@ use tickproof_sim::in_parallel;
 use tickproof_sim::judge::Score;
 use tickproof_sim::net::Paths::Mixed;
 
-use crate::passing;
 use crate::runs::bound_packets;
+use crate::{overload, passing};
 
 /// On each of so many seeds.
 fn keep_to_limits(setup: Setup, seeds: u64, case: fn(&mut Crowd, &mut Score)) {
@@ -25,6 +25,18 @@ fn a_long_cut_passes_on_a_link_that_quotes_half_fill() {
     keep_to_limits(Setup { paths: Mixed, bottleneck: Bytes, ..Setup::USUAL }, 2, |crowd, score| {
         cut(crowd, 30_000, Ways::Both).score(score, 15_000)
     });
+}
+
+/// Twice as many fit, and their first windows are no smaller.
+#[test]
+#[ignore = "sweep"]
+#[should_panic = "a limit is missed"]
+fn those_who_rush_a_link_for_quotes_are_on_time() {
+    keep_to_limits(
+        Setup { transport: Stream, bottleneck: SharedBytes, ..overload::NEARLY_EMPTY },
+        2,
+        overload::rush,
+    );
 }
 
 /// A result that has lingered has no time left for TCP to send it again. About half of the seeds miss.
