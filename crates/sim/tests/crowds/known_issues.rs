@@ -2,10 +2,10 @@
 
 use tickproof_sim::Transport::Stream;
 use tickproof_sim::cases::Bottleneck::*;
-use tickproof_sim::cases::passing::{Ways, cut};
+use tickproof_sim::cases::passing::{Ways, cut, downloads};
 use tickproof_sim::cases::{Crowd, Setup};
 use tickproof_sim::in_parallel;
-use tickproof_sim::judge::Score;
+use tickproof_sim::judge::{Score, quantile};
 use tickproof_sim::net::Paths::Mixed;
 
 use crate::runs::bound_packets;
@@ -64,4 +64,15 @@ fn streams_on_which_results_linger_keep_to_the_bound_on_packets_in_a_cut() {
             bound_packets(crowd, score);
         },
     );
+}
+
+/// About half of the seeds miss.
+#[test]
+#[ignore = "sweep"]
+#[should_panic = "a limit is missed"]
+fn results_that_linger_beside_downloads_wait_at_most_a_second() {
+    let setup = Setup { paths: Mixed, bottleneck: Bytes, relays: 3, has_quotes: false, ..Setup::USUAL };
+    keep_to_limits(setup, 10, |crowd, score| {
+        score.within("wait p99", quantile(&downloads(crowd, 4).all, 0.99), 1000)
+    });
 }

@@ -14,6 +14,9 @@ const UNLISTED: Tally = Tally { hits: 0, seeds: 40 };
 /// How far a listed figure may grow, since a change that helps elsewhere seldom leaves it exactly as it was.
 const LEEWAY: f64 = 1.1;
 
+/// How many times its limit a figure that is not listed may reach on a single seed.
+const UNLISTED_CEILING: f64 = 3.0;
+
 /// A line of the file.
 struct Miss {
     run: String,
@@ -47,6 +50,11 @@ impl Miss {
             worst: worst.parse().ok()?,
             missed: Tally { hits: hits.parse().ok()?, seeds: seeds.parse().ok()? },
         })
+    }
+
+    /// The most that it may reach on a single seed: its worst and as much again as that passed its median, within bounds.
+    fn ceiling(&self) -> f64 {
+        (2.0 * self.worst - self.median).clamp(LEEWAY * self.worst, 1.5 * self.worst)
     }
 
     /// Values, each with the most recorded seeds that were over both it and the limit.
@@ -111,10 +119,16 @@ impl Known {
                 verdict.complaints.push(format!("BROKEN {run}: {worst}"));
                 continue;
             }
-            let (word, bounds) = match listed.clone().find(|miss| miss.figure == worst.name) {
-                Some(miss) => ("WORSE", miss.bounds().to_vec()),
-                None => ("MISSED", vec![(0.0, UNLISTED)]),
+            let (word, ceiling, bounds) = match listed.clone().find(|miss| miss.figure == worst.name) {
+                Some(miss) => ("WORSE", miss.ceiling(), miss.bounds().to_vec()),
+                None => ("MISSED", UNLISTED_CEILING * worst.limit, vec![(0.0, UNLISTED)]),
             };
+            if worst.value > ceiling {
+                verdict
+                    .complaints
+                    .push(format!("{word} {run}: {worst}, and no seed may pass {}", rounded(ceiling)));
+                continue;
+            }
             _ = bounds.into_iter().any(|(bound, before)| {
                 let (now @ Tally { hits, seeds }, bound) =
                     (over(scores, worst.name, bound), rounded(bound.max(worst.limit)));
@@ -203,6 +217,20 @@ mod tests {
         assert_eq!(cycles(&[2.0, 2.0, 9.0], &[2.21]), "WORSE");
         assert_eq!(cycles(&[2.0, 2.0, 9.0], &[9.89, 2.0, 2.0]), "");
         assert_eq!(cycles(&[2.0, 2.0, 9.0], &[9.91, 2.0, 2.0]), "WORSE");
+    }
+
+    #[test]
+    fn a_single_seed_over_the_ceiling_fails() {
+        let once = |wait: f64, usual: f64| [[wait].as_slice(), &[usual; 59]].concat();
+        for (before, ceiling, word) in [
+            ([0.9; 3], 3.0, "MISSED"),
+            ([4.0; 3], 4.4, "WORSE"),
+            ([3.0, 3.0, 4.0], 5.0, "WORSE"),
+            ([1.2, 1.2, 4.0], 6.0, "WORSE"),
+        ] {
+            assert_eq!(cycles(&before, &once(ceiling - 0.01, before[0])), "");
+            assert_eq!(cycles(&before, &once(ceiling + 0.01, before[0])), word);
+        }
     }
 
     #[test]

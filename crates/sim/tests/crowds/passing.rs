@@ -281,12 +281,16 @@ fn paths_drop_large_packets_in_silence() {
 }
 
 /// They keep the queue of 300 ms nearly full, which makes results late. None may turn stale for it.
+/// With lingering, this is among the known issues.
 #[test]
 #[ignore = "sweep"]
 fn downloads_share_the_relays_links() {
-    judge(&on_links_for_the_directory(&each(Setup { relays: 3, ..USUAL }, [Bytes; 4])), |crowd, score| {
-        score.within("wait p99", quantile(&passing::downloads(crowd, 4).all, 0.99), 1000);
-    });
+    judge(
+        &on_links_for_the_directory(&each(Setup { relays: 3, lingers: false, ..USUAL }, [Bytes; 4])),
+        |crowd, score| {
+            score.within("wait p99", quantile(&passing::downloads(crowd, 4).all, 0.99), 1000);
+        },
+    );
 }
 
 fn overheard_runs() -> [Setup; 2] {

@@ -222,7 +222,10 @@ impl Search {
     /// Until when the last request's answer may stand in the queue that makes home's updates late, while those go on.
     pub(super) fn queued_until(&self, scene: &Scene<'_>) -> Nanos {
         let until = scene.home.updated_at.map(|at| at + 2 * LONGEST_WAIT).min(self.queued_until);
-        until.filter(|_| !self.blames_feed(scene)).unwrap_or(-NEVER)
+        // One result that TCP has sent again looks like a queue too, so the standby is asked in time all the same.
+        let is_doubtful = self.steps == 0 && !scene.home.deadline.is_known_late();
+        let latest = if is_doubtful { last_call_at(scene) } else { NEVER };
+        until.filter(|_| !self.blames_feed(scene)).unwrap_or(-NEVER).min(latest)
     }
 
     /// Whether home's own word explains why results turn stale. A slow answer from another relay is then more likely a lost
@@ -256,12 +259,12 @@ impl Search {
     /// Until when a home whose feed is late holds the search. The others' most likely are too, so only one is asked before
     /// the limit, just in time for no query to turn stale.
     fn awaits_feed_until(&self, scene: &Scene<'_>, survey: &Survey) -> Nanos {
-        match scene.verifier.poll_timeout() {
+        match () {
             _ if !scene.home.deadline.lacks_epoch || !survey.is_urgent || self.standby_is_ahead(scene) => {
                 -NEVER
             }
             _ if self.began_at.is_some() => survey.limit_at,
-            stale_at => survey.limit_at.min(stale_at.unwrap_or(NEVER) - 2 * scene.contacts.activity().1),
+            _ => survey.limit_at.min(last_call_at(scene)),
         }
     }
 
@@ -312,6 +315,11 @@ impl Search {
             && !self.is_unanswered
             && !scene.home.deadline.lags()
     }
+}
+
+/// When another relay must be asked, for no query to turn stale.
+fn last_call_at(scene: &Scene<'_>) -> Nanos {
+    scene.verifier.poll_timeout().unwrap_or(NEVER) - 2 * scene.contacts.activity().1
 }
 
 /// Whether home has lately said or shown that it is late, unless it has been so for long.
