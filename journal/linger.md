@@ -37,3 +37,5 @@ whenever one epoch was quiet, and noticed a loss that much later, for a saving o
 **A second wrong guess.** The first rule counted the relay's own queue, and remembered the latest turn for about 10 s. So a halt, a cut or a full relay stopped all lingering just when its saving was needed, and the load rose by a third.
 In the simulator, a crowd on a narrow link took 2.7 to 9.6 s to recover from a halt of 3 s, against 1.8 to 2.7 s with no lingering. Now results that have lingered go first in the next epoch, so the queue need not count. An outage
 counts as one late epoch and as one loss.
+
+The sweep then showed that the path also needs time for one loss: see [judging-distributions](judging-distributions.md#what-quotes-and-lingering-cost).

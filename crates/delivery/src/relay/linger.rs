@@ -7,11 +7,12 @@ use std::collections::VecDeque;
 use tickproof_core::{Epoch, MS, NEVER, Nanos, SECOND};
 use tickproof_protocol::Revision;
 
-use super::lease::Lease;
+use super::lease::{Lease, Route};
 use super::send::Due;
 use super::{Relay, Source};
+use crate::tuning::MARGIN;
 
-/// An epoch whose results linger must be followed by the next this soon after its end, half a round trip included. That
+/// An epoch whose results linger must be followed by the next this soon after its end, even if it is lost once. That
 /// leaves 25 ms of a punctual result's 250, in which they go first of all updates and are verified.
 const ARRIVAL: Nanos = 225 * MS;
 /// The epochs whose ages are remembered, and how many of them may have come too late. Each makes half of one epoch's
@@ -76,7 +77,7 @@ impl<S: Source> Relay<S> {
     #[inline]
     pub(super) fn lingers(&mut self, due: &mut Due, now: Nanos) -> bool {
         let (lease, end) = (&mut self.leases[due.slot as usize], self.queues.end());
-        let Lease { queries, marks, lingering, .. } = lease;
+        let Lease { queries, marks, lingering, route, .. } = lease;
         let was_told = lingering.epoch.take().map(Epoch::next) == Some(end) && self.frames.is_empty();
         lingering.is_waiting = false;
         let mut owed = queries.iter_mut().filter(|query| query.due < end).peekable();
@@ -99,7 +100,9 @@ impl<S: Source> Relay<S> {
             due.wants_mark |= marks.is_due(1, 0, now);
             return false;
         };
-        if round_trip / 2 > spare {
+        // A lost packet is noticed after a margin, and then takes a round trip to replace, or two by TCP.
+        let halves = if matches!(route, Route::Stream(_)) { 5 } else { 3 };
+        if MARGIN + halves * round_trip / 2 > spare {
             return false;
         } else if was_told {
             queries.iter_mut().for_each(|query| query.due = query.due.max(end));

@@ -87,8 +87,7 @@ impl Crowd {
                 crowd.demand = usage;
             }
             if step == setup.steps.div_ceil(2) {
-                (0..setup.relays)
-                    .for_each(|relay| crowd.world.conduct(relay).has_slow_clock = !setup.lingers);
+                (0..setup.relays).for_each(|relay| crowd.world.conduct(relay).has_slow_clock = false);
             }
             crowd.limit(setup.load * step as f64 / setup.steps as f64);
             if setup.is_even {

@@ -213,11 +213,5 @@ pub fn downloads(crowd: &mut Crowd, count: usize) -> Waits {
         *flow = crowd.world.net.compete(*user, *relay);
         crowd.world.run(3000);
     }
-    // A result that is still owed is late by as long as it takes, and not lost.
-    let span = crowd.watch(10_000);
-    let waits = |crowd: &Crowd| Waits::of(&crowd.world, span.clone(), crowd.settled());
-    while waits(crowd).all.contains(&Duration::MAX) && crowd.world.now() < span.end + ms(10_000) {
-        crowd.world.run(1000);
-    }
-    waits(crowd)
+    crowd.waits(10_000)
 }

@@ -51,8 +51,7 @@ pub struct Setup {
     pub load: f64,
     /// Whether they are sent quotes, which about halve their bytes.
     pub has_quotes: bool,
-    /// Whether results that change nothing may wait for the next epoch's.
-    pub lingers: bool,
+
     /// How many symbols trade.
     pub symbols: u32,
     /// The trades a second of the average symbol.
@@ -97,7 +96,7 @@ impl Setup {
         subscribers: 1800,
         load: 0.5,
         has_quotes: true,
-        lingers: true,
+
         symbols: 200,
         trades_per_symbol: 20,
         has_burst: false,

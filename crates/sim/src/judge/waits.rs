@@ -20,6 +20,8 @@ const GOOD_TAIL: Duration = ms(3000);
 pub struct Waits {
     /// Every wait, less what its path takes more than a far one.
     pub all: Vec<Duration>,
+    /// The same, with an epoch taken off each that changed nothing and so may have lingered.
+    pub beyond_lingering: Vec<Duration>,
     /// The longest of each subscriber that was owed a result.
     pub longest: Vec<Duration>,
     /// How many subscribers were served on time, on average over the span.
@@ -46,6 +48,7 @@ impl Waits {
         let normal = if world.net.paths() == Paths::Mixed { 0.03 } else { 0.01 };
         let mut waits = Self {
             all: Vec::new(),
+            beyond_lingering: Vec::new(),
             longest: Vec::new(),
             held: 0.0,
             span,
@@ -59,26 +62,36 @@ impl Waits {
                     continue;
                 };
                 let worth = f64::from(query.step) / (count * user.queries.len()) as f64;
-                for taken in query.results.iter().filter(|taken| end_of(taken.epoch()) > first.at) {
+                for [before, taken] in
+                    query.results.array_windows().filter(|[_, it]| end_of(it.epoch()) > first.at)
+                {
                     let distance = world.net.round_trip(number, taken.relay).saturating_sub(FAR_ROUND_TRIP);
-                    waits.note(end_of(taken.epoch()), taken.wait().saturating_sub(distance), worth);
+                    let may_linger = query.step == 1 && taken.seen.fingerprint == before.seen.fingerprint;
+                    waits.note(
+                        end_of(taken.epoch()),
+                        taken.wait().saturating_sub(distance),
+                        worth,
+                        may_linger,
+                    );
                 }
                 let until = waits.span.end.min(query.until.unwrap_or(Duration::MAX));
                 let owed =
                     (last.epoch().0..).step_by(query.step as usize).skip(1).map(|epoch| end_of(Epoch(epoch)));
-                owed.take_while(|due| *due < until).for_each(|due| waits.note(due, Duration::MAX, worth));
+                owed.take_while(|due| *due < until)
+                    .for_each(|due| waits.note(due, Duration::MAX, worth, false));
             }
             waits.longest.extend(waits.all[before..].iter().max());
         }
         waits
     }
 
-    fn note(&mut self, due: Duration, wait: Duration, worth: f64) {
+    fn note(&mut self, due: Duration, wait: Duration, worth: f64, may_linger: bool) {
         if self.span.contains(&due) {
             let counts = &mut self.epochs[((due - self.span.start).as_nanos() / EPOCH.as_nanos()) as usize];
             *counts = [counts[0] + 1, counts[1] + u32::from(wait > ON_TIME)];
             self.held += if wait > ON_TIME { 0.0 } else { worth };
             self.all.push(wait);
+            self.beyond_lingering.push(wait.saturating_sub(EPOCH * may_linger.into()));
         }
     }
 

@@ -10,10 +10,10 @@ use tickproof_sim::judge::{Score, busiest_second, quantile};
 use tickproof_sim::net::Paths::{Far, Near};
 use tickproof_sim::{Activity, World, ms};
 
-use crate::runs::{PACKETS, QUOTED_BYTES, each, judge, on, on_links_for_the_directory};
+use crate::runs::{PACKETS, each, judge, on, on_links_for_the_directory};
 
 const USUAL: Setup = Setup::USUAL;
-const FOUR_RELAYS: Setup = Setup { subscribers: 1000, relays: 4, ..USUAL };
+pub const FOUR_RELAYS: Setup = Setup { subscribers: 1000, relays: 4, ..USUAL };
 /// Eight machines on one link stand for two relays' threads.
 pub const NEARLY_EMPTY: Setup = Setup { subscribers: 200, relays: 8, load: 0.1, ..USUAL };
 const NO_QUERY: [&str; 0] = [];
@@ -22,13 +22,6 @@ pub fn twice(crowd: &mut Crowd, score: &mut Score, ramp_ms: u64) {
     let overload = overload::twice(crowd, ramp_ms);
     score.at_most("share of capacity not held", 1.0 - overload.held, 0.35);
     score.at_most("share late of the first", overload.late, 0.1);
-}
-
-/// A policer's burst has a least size, so its link is kept as wide as 1,000 need without quotes.
-fn links() -> [Setup; 4] {
-    let subscribers = (FOUR_RELAYS.subscribers as f64 / QUOTED_BYTES) as usize;
-    each(FOUR_RELAYS, [ShortQueue, Bytes, Policer, Packets])
-        .map(|it| if it.bottleneck == Policer { Setup { subscribers, ..it } } else { it })
 }
 
 fn set_limits(world: &mut World, limits: Limits) {
@@ -51,13 +44,17 @@ fn recover(crowd: &mut Crowd, score: &mut Score, users: impl Iterator<Item = usi
 #[test]
 #[ignore = "sweep"]
 fn twice_a_links_capacity_comes_slowly() {
-    judge(&links(), |crowd, score| twice(crowd, score, 15_000));
+    judge(&each(FOUR_RELAYS, [ShortQueue, Bytes, Policer, Packets]), |crowd, score| {
+        twice(crowd, score, 15_000)
+    });
 }
 
 #[test]
 #[ignore = "sweep"]
 fn twice_a_links_capacity_comes_within_two_seconds() {
-    judge(&links(), |crowd, score| twice(crowd, score, 2000));
+    judge(&each(FOUR_RELAYS, [ShortQueue, Bytes, Policer, Packets]), |crowd, score| {
+        twice(crowd, score, 2000)
+    });
 }
 
 pub fn rush(crowd: &mut Crowd, score: &mut Score) {

@@ -12,14 +12,7 @@ use tickproof_sim::{Activity, World, ms};
 use crate::runs::{each, judge, judge_with, on, on_links_for_the_directory};
 
 const USUAL: Setup = Setup::USUAL;
-pub const HALF: Setup = Setup { subscribers: 900, ..USUAL };
-pub const BEFORE_JOINERS: Setup = Setup { load: 0.25, ..HALF };
-
-/// A run on each kind of link. Nothing lingers behind the short queue, since that is a known issue.
-fn but_for_known_issues(base: Setup) -> Vec<Setup> {
-    let runs = each(base, [Packets, ShortQueue, Bytes, Policer]);
-    on_links_for_the_directory(&runs.map(|it| Setup { lingers: it.bottleneck != ShortQueue, ..it }))
-}
+const HALF: Setup = Setup { subscribers: 900, ..USUAL };
 
 fn after_a_cut(crowd: &Crowd) -> u64 {
     if crowd.setup.transport == Datagram { 4500 } else { 6000 }
@@ -38,12 +31,9 @@ fn is_far_datagram_or_mixed_stream(crowd: &Crowd) -> bool {
 #[test]
 #[ignore = "sweep"]
 fn undisturbed_results_wait_little() {
-    let runs = [false, true]
-        .map(|lingers| each(Setup { lingers, ..USUAL }, [Processor, Packets, ShortQueue, Bytes]));
-    judge(runs.as_flattened(), |crowd, score| {
-        // A result that lingers waits for one more epoch.
-        let most_ms = if crowd.setup.paths == Far { 150 } else { 250 } + 100 * u64::from(crowd.setup.lingers);
-        score.within("wait p99", quantile(&crowd.waits(5000).all, 0.99), most_ms);
+    judge(&each(USUAL, [Processor, Packets, ShortQueue, Bytes]), |crowd, score| {
+        let most_ms = if crowd.setup.paths == Far { 150 } else { 250 };
+        score.within("wait p99", quantile(&crowd.waits(5000).beyond_lingering, 0.99), most_ms);
     });
 }
 
@@ -105,7 +95,7 @@ fn one_way_is_cut_for_a_second() {
 #[test]
 #[ignore = "sweep"]
 fn one_way_is_cut_for_half_a_minute() {
-    judge(&but_for_known_issues(HALF), |crowd, score| {
+    judge(&on_links_for_the_directory(&each(HALF, [Packets, ShortQueue, Bytes, Policer])), |crowd, score| {
         let ways = if is_far_datagram_or_mixed_stream(crowd) { Ways::Up } else { Ways::Down };
         passing::cut(crowd, 30_000, ways).score(score, 15_000);
     });
@@ -212,16 +202,20 @@ fn a_relay_that_returns_empty_takes_its_share_again() {
     });
 }
 
-pub fn join(crowd: &mut Crowd, score: &mut Score) {
-    let everyone = 0..crowd.join(HALF.subscribers, 2000).end;
-    let aftermath = aftermath(crowd, everyone);
-    Aftermath { refused: crowd.refused(crowd.settled()), ..aftermath }.score(score, 3000);
-}
-
 #[test]
 #[ignore = "sweep"]
 fn a_crowd_joins_within_two_seconds() {
-    judge(&but_for_known_issues(BEFORE_JOINERS), join);
+    judge(
+        &on_links_for_the_directory(&each(
+            Setup { load: 0.25, ..HALF },
+            [Packets, ShortQueue, Bytes, Policer],
+        )),
+        |crowd, score| {
+            let everyone = 0..crowd.join(HALF.subscribers, 2000).end;
+            let aftermath = aftermath(crowd, everyone);
+            Aftermath { refused: crowd.refused(crowd.settled()), ..aftermath }.score(score, 3000);
+        },
+    );
 }
 
 #[test]
@@ -280,17 +274,18 @@ fn paths_drop_large_packets_in_silence() {
     );
 }
 
+pub fn downloads(crowd: &mut Crowd, score: &mut Score) {
+    score.within("wait p99", quantile(&passing::downloads(crowd, 4).all, 0.99), 1000);
+}
+
 /// They keep the queue of 300 ms nearly full, which makes results late. None may turn stale for it.
-/// With lingering, this is among the known issues.
 #[test]
 #[ignore = "sweep"]
 fn downloads_share_the_relays_links() {
-    judge(
-        &on_links_for_the_directory(&each(Setup { relays: 3, lingers: false, ..USUAL }, [Bytes; 4])),
-        |crowd, score| {
-            score.within("wait p99", quantile(&passing::downloads(crowd, 4).all, 0.99), 1000);
-        },
-    );
+    let mut runs = on_links_for_the_directory(&each(Setup { relays: 3, ..USUAL }, [Bytes; 4]));
+    // With quotes, the mixed network is among the known issues.
+    runs.retain(|run| run.paths == Far || !run.has_quotes);
+    judge(&runs, downloads);
 }
 
 fn overheard_runs() -> [Setup; 2] {

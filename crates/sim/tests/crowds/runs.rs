@@ -110,15 +110,13 @@ pub fn judge_with<V: Copy + Debug + Sync>(
 }
 
 fn name(setup: &Setup, variant: &impl Debug) -> String {
-    let Setup { paths, transport, bottleneck, relays, seed, has_quotes, lingers, .. } = setup;
-    let lingering = if *lingers { "" } else { " without lingering" };
+    let Setup { paths, transport, bottleneck, relays, seed, has_quotes, .. } = setup;
     let quotes = if *has_quotes { "" } else { " without quotes" };
     let seeds = if *seed > 0 { format!(" from seed {seed}") } else { String::new() };
-    format!("{paths:?} {transport:?} {bottleneck:?} x{relays}{quotes}{lingering}{seeds} {variant:?}")
-        .replace(" ()", "")
+    format!("{paths:?} {transport:?} {bottleneck:?} x{relays}{quotes}{seeds} {variant:?}").replace(" ()", "")
 }
 
-pub fn bound_packets(crowd: &Crowd, score: &mut Score) {
+fn bound_packets(crowd: &Crowd, score: &mut Score) {
     let users = || crowd.world.users.iter();
     if score.get(PACKETS).is_none() {
         let present = users().filter(|user| user.queries.iter().any(|query| query.until.is_none())).count();
