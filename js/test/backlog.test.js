@@ -33,6 +33,7 @@ for (const { bytes, sent, kept } of [
     await once(server, "listening");
     const { port } = /** @type {import("node:net").AddressInfo} */ (server.address());
     const link = new Link(`127.0.0.1:${port}`, () => undefined);
+    link.send(new Uint8Array(1));
     await new Promise((resolve) =>
       server.on("connection", (socket) => {
         socket.on("close", resolve);
