@@ -46,3 +46,21 @@ A relay that is behind or busy also starts no offers, since their windows would 
 ## A bug that it showed
 
 On a path of 1.4 s, a stream to home's own relay took over because it answered a nonce while home's was overdue. Its nonce was the older of the two, and had taken twice as long. A relay now wins so only with a nonce that is no older than home's.
+
+## What offers cost a crowd on starved cores
+
+5,000 browsers of `audience.toml` joined in 5.5 s, with the relay, the exchange and the swarm on the same three cores of a busy host. Each block's runs alternated.
+Those who turned stale before a first result had waited for a seat: the metric `waiting` reached 500 to 2,500. With release builds they were 2,471, 458, 28 and 1,023 at `6dc25329`, and 0, 0, 0 and 285 with 0.5.0.
+
+| Dev build | Seconds that all joiners spent in the queue |
+|---|---|
+| Before `d3992851` | 13,243, 6,184, 11,925, 8,850, 10,241 |
+| The same, and nothing lingers | 10,262, 4,160, 7,108, 4,706, 7,874 |
+| The same, and the relay starts no offers | 4,589, 1,778, 3,532, 7,350, 1,717 |
+| With `d3992851`, which starts none while the relay is behind or busy | 4,263, 7,995, 4,351, 4,998, 5,498 |
+| The same, and the relay starts no offers | 2,294, 1,651, 4,490, 5,737, 1,708 |
+| With `d3992851`, again | 7,659, 9,168, 917, 2,913 |
+| The same, and it starts none while anybody waits for a seat | 1,611, 4,661, 2,858, 3,256 |
+
+So offers lengthen the queue, and lingering may too. The guess is that a first window that leaves with the time proof counts as live load, from which admission works out its seats.
+The last rule won two rounds and lost two, so it was not kept. Measure it again on a relay with cores of its own.
