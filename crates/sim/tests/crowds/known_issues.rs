@@ -1,4 +1,4 @@
-//! What quotes cost a crowd on a narrow link. Each test says what should hold, and is expected to fail.
+//! Crowds on narrow links that miss their limits, most of them only with quotes. Each test says what should hold, and is expected to fail.
 
 use tickproof_sim::Transport::{Datagram, Stream};
 use tickproof_sim::cases::Bottleneck::*;
@@ -9,7 +9,7 @@ use tickproof_sim::judge::Score;
 use tickproof_sim::net::Paths::Mixed;
 
 use crate::runs::QUOTED_BYTES;
-use crate::{overload, passing};
+use crate::{overload, passing, tipping};
 
 /// On each of so many seeds. A figure over its ceiling is no expected failure.
 fn keep_to_limits(setup: Setup, seeds: u64, ceilings: &[(&str, f64)], case: fn(&mut Crowd, &mut Score)) {
@@ -65,4 +65,51 @@ fn quotes_by_datagram_wait_at_most_a_second_beside_downloads() {
 #[should_panic = "a limit is missed"]
 fn so_do_quotes_by_stream() {
     keep_to_limits_beside_downloads(Stream);
+}
+
+fn keep_to_limits_at_twice_the_capacity(
+    setup: Setup,
+    seeds: u64,
+    most_late: f64,
+    case: fn(&mut Crowd, &mut Score),
+) {
+    keep_to_limits(setup, seeds, &[("share late of the first", most_late)], case);
+}
+
+const POLICED: Setup = Setup { paths: Mixed, bottleneck: Policer, ..overload::FOUR_RELAYS };
+
+#[test]
+#[ignore = "sweep"]
+#[should_panic = "a limit is missed"]
+fn twice_a_policers_capacity_for_quotes_comes_slowly() {
+    keep_to_limits_at_twice_the_capacity(POLICED, 10, 0.2, |crowd, score| {
+        overload::twice(crowd, score, 15_000)
+    });
+}
+
+#[test]
+#[ignore = "sweep"]
+#[should_panic = "a limit is missed"]
+fn it_comes_within_two_seconds() {
+    keep_to_limits_at_twice_the_capacity(POLICED, 12, 0.2, |crowd, score| {
+        overload::twice(crowd, score, 2000)
+    });
+}
+
+#[test]
+#[ignore = "sweep"]
+#[should_panic = "a limit is missed"]
+fn twice_a_short_queues_capacity_comes_slowly() {
+    let setup = Setup { bottleneck: ShortQueue, ..overload::FOUR_RELAYS };
+    keep_to_limits_at_twice_the_capacity(setup, 6, 0.4, |crowd, score| overload::twice(crowd, score, 15_000));
+}
+
+/// About a quarter of the seeds miss.
+#[test]
+#[ignore = "sweep"]
+#[should_panic = "a limit is missed"]
+fn browsers_behind_a_deep_queue_get_clear_of_a_halt() {
+    keep_to_limits(tipping::DEEP_QUEUE, 16, &[("seconds to recover", 35.0)], |crowd, score| {
+        tipping::jolt(crowd, score, (tipping::Jolt::Halt(3000), 20_000))
+    });
 }

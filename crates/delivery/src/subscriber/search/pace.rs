@@ -318,7 +318,7 @@ impl Search {
 }
 
 /// When another relay must be asked, for no query to turn stale.
-fn last_call_at(scene: &Scene<'_>) -> Nanos {
+pub(super) fn last_call_at(scene: &Scene<'_>) -> Nanos {
     scene.verifier.poll_timeout().unwrap_or(NEVER) - 2 * scene.contacts.activity().1
 }
 

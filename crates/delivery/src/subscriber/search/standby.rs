@@ -2,6 +2,7 @@
 
 use tickproof_core::{NEVER, Nanos};
 
+use super::pace::last_call_at;
 use super::{Search, Stage};
 use crate::subscriber::state::{Contact, Contacts, Role, Scene};
 use crate::tuning::LONGEST_WAIT;
@@ -87,6 +88,9 @@ impl Search {
         let holds = self.standby_has_answered()
             && scene.contacts.asked_standby().is_some()
             && (self.steps > 1 || self.would_dial(scene));
-        self.noticed_at.filter(|_| holds).map_or(-NEVER, |at| at + LONGEST_WAIT)
+        // One that only gives a place in its queue must not make a query stale.
+        let is_queued = scene.contacts.asked_standby().is_some_and(|it| scene.contacts[it].ticket.is_some());
+        let latest = if is_queued && self.steps == 1 { last_call_at(scene) } else { NEVER };
+        self.noticed_at.filter(|_| holds).map_or(-NEVER, |at| latest.min(at + LONGEST_WAIT))
     }
 }
