@@ -21,7 +21,7 @@ Most figures are the worse of two seeds, so they show only large differences. Pa
 | Always ask a silent standby again by datagram | | A packet more in every cut | Lost |
 | Ask it again once another relay has answered | In the one traced failover that turned stale, it would have been asked 0.5 s before the relay that served | None seen | Kept, but the case is too rare to measure |
 | The standby is asked before a query turns stale, even if one late result suggests a queue | A stale subscriber after a lost relay, on one seed of 20 by stream | None seen | Kept |
-| A standby that says to wait holds the search only until a query would turn stale | A stale subscriber after a lost relay, on another seed of 20 | None seen | Kept |
+| A standby that says to wait holds the search only until a query would turn stale | None shown. The rest of 0.6 s after that word still ends too late, and should be shortened next | None seen | Kept |
 | A full relay refuses resumers after 20 s, not 10 | Refusals on a narrowed link: 2 seeds of 4, and then none of 2 | A displaced subscriber hears of a full network later | Kept |
 | Connections 490 ms apart from the third step | 21.1 packets in a cut become under 21 | Eight silent relays take 3.1 s to pass, and a test allows 2.5 | Lost |
 | Rest 0.6 s after a refusal | 23 packets become 15, and about four listed misses end | A failover past refusing relays takes 3.2 s, not 1.4 | Lost |

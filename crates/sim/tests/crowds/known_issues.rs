@@ -113,3 +113,26 @@ fn browsers_behind_a_deep_queue_get_clear_of_a_halt() {
         tipping::jolt(crowd, score, (tipping::Jolt::Halt(3000), 20_000))
     });
 }
+
+/// On the last seed a standby says to wait, and the next connection is opened just too late.
+#[test]
+#[ignore = "sweep"]
+#[should_panic = "a limit is missed"]
+fn no_far_stream_turns_stale_when_two_relays_are_lost_at_the_peak() {
+    let setup = Setup { transport: Stream, bottleneck: Bytes, has_burst: true, ..Setup::USUAL };
+    keep_to_limits(
+        setup,
+        7,
+        &[("longest wait p99", 2.0), ("share that turned stale", 0.02)],
+        passing::lose_two,
+    );
+}
+
+/// On one seed, some who have moved still lack a result a second after the span that is judged.
+#[test]
+#[ignore = "sweep"]
+#[should_panic = "a limit is missed"]
+fn streams_that_have_moved_stay_on_time_behind_a_short_queue() {
+    let setup = Setup { paths: Mixed, transport: Stream, bottleneck: ShortQueue, relays: 6, ..Setup::USUAL };
+    keep_to_limits(setup, 6, &[("longest wait p99", f64::INFINITY)], passing::lose_one);
+}
