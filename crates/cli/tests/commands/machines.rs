@@ -60,7 +60,7 @@ on 16 node --witness 1 --slow-disk 50ms
 for i in 0 1 2 3 4 5; do on $((5 + i)) node --relay $i -- $tls; done
 on 11 load --to net/publisher.toml --listen 0.0.0.0:7200 --linger 19s $(seq -f --exchange=10.9.0.%g:7001 3)
 for i in 0 1; do
-    on $((12 + i)) swarm --subscribers 120 --part $i --parts 2 --ledger 10.9.0.11:7200 --inject --certificate tls/certificate.der
+    on $((12 + i)) swarm --subscribers 120 --part $i-$((2 * i)) --parts 3 --ledger 10.9.0.11:7200 --inject --certificate tls/certificate.der
 done
 for part in $parts; do wait $part; done
 test -z "$(ip -all netns exec nft list tables | grep table)"
@@ -100,5 +100,10 @@ fn machines_inject_their_own_faults_and_one_report_judges_the_goals() {
 
     let machines = report["machines"].as_array().unwrap();
     assert!(machines.len() == 16 && machines.iter().all(|machine| machine["packets"].as_f64() > Some(0.0)));
+    let swarms = machines.iter().filter(|machine| machine["judged_wait_ms"]["p50"].is_f64());
+    assert_eq!(Vec::from_iter(swarms.map(|machine| &machine["subscribers"])), [40, 80]);
+    let relays = report["by_relay"].as_array().unwrap();
+    assert!(relays.iter().map(|relay| &relay["host"]).eq(["m5", "m6", "m7", "m8", "m9", "m10"]));
+    assert!(relays.iter().map(|relay| relay["results"].as_u64()).sum::<Option<u64>>() > Some(20_000));
     assert_eq!(report["cores_provisioned"].as_f64(), machines[0]["cores"].as_f64().map(|cores| 16.0 * cores));
 }

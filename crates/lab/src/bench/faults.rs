@@ -92,7 +92,7 @@ pub fn planned(run: &Run, crowd: &Crowd, is_even: bool, slack_ns: u64) -> Vec<Hi
         }
         match fault.target {
             Target::Subscribers if is_even => hit(Scope::Share, from_ns, to_ns),
-            Target::Subscribers if workload.hits_part(place, crowd.part, crowd.parts) => {
+            Target::Subscribers if workload.hits_part(place, &crowd.part, crowd.parts) => {
                 hit(Scope::Line, from_ns, to_ns)
             }
             Target::Subscribers | Target::Relay => {}

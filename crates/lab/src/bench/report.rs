@@ -16,7 +16,7 @@ use super::recovery::{self, Punctuality, TICK_NS, TICKS, on_time, on_time_after_
 use super::run::{MS, Run};
 use super::spread::MachineReport;
 use super::surroundings::Second;
-use super::tally::{Cost, Counts, GroupTally, Tally, TransportTally};
+use super::tally::{Cost, Counts, GroupTally, RelayTally, Tally, TransportTally};
 use super::waits::Quantiles;
 use crate::workload::{Action, Fault, Target, Transport};
 
@@ -76,6 +76,7 @@ pub struct Report {
     pub unprompted_burst: f64,
     pub unprompted_by_second: Vec<f64>,
     pub subscribers_by_relay: Vec<u64>,
+    pub by_relay: Vec<RelayReport>,
     pub groups: Vec<GroupReport>,
     pub transports: BTreeMap<Transport, TransportReport>,
     pub faults: Vec<FaultReport>,
@@ -130,6 +131,20 @@ pub struct TransportReport {
     pub on_time: Option<f64>,
     pub wait_ms: Quantiles,
     pub failover_wait_ms: Quantiles,
+}
+
+/// The results that one relay owed.
+#[derive(Clone, Debug, Serialize)]
+#[allow(missing_docs, reason = "as for the report")]
+pub struct RelayReport {
+    pub relay: usize,
+    pub results: u64,
+    pub on_time: Option<f64>,
+    pub undisturbed_on_time: Option<f64>,
+    pub judged_wait_ms: Quantiles,
+    pub host: Option<String>,
+    pub busy_cores: Option<f64>,
+    pub stolen_cores: Option<f64>,
 }
 
 /// One `[[subscribers]]`.
@@ -298,7 +313,8 @@ impl Report {
             on_time_by_second: tally.punctuality.chunks(TICKS).map(on_time).map(rounded).collect(),
             unprompted_burst: rounded(tally.unprompted.burst),
             unprompted_by_second: tally.unprompted.by_second.iter().filter_map(for_each).collect(),
-            subscribers_by_relay: tally.by_relay.clone(),
+            subscribers_by_relay: tally.by_relay.iter().map(|relay| relay.subscribers).collect(),
+            by_relay: tally.by_relay.iter().enumerate().map(RelayReport::new).collect(),
             groups,
             faults: faults.collect(),
             transports: tally
@@ -414,6 +430,22 @@ impl TransportReport {
             on_time: tally.punctuality.share(),
             wait_ms: tally.waits.quantiles(),
             failover_wait_ms: tally.failover.quantiles(),
+        }
+    }
+}
+
+impl RelayReport {
+    /// Only a merge knows its machine.
+    fn new((relay, tally): (usize, &RelayTally)) -> Self {
+        Self {
+            relay,
+            results: tally.punctuality.owed,
+            on_time: tally.punctuality.share(),
+            undisturbed_on_time: tally.undisturbed.share(),
+            judged_wait_ms: tally.judged_waits.quantiles(),
+            host: None,
+            busy_cores: None,
+            stolen_cores: None,
         }
     }
 }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::recovery::Punctuality;
 use super::unprompted::Unprompted;
-use super::waits::Waits;
+use super::waits::{RoughWaits, Waits};
 use crate::workload::Transport;
 
 /// All that is kept of some subscribers.
@@ -32,8 +32,8 @@ pub struct Tally {
     pub punctuality: Vec<Punctuality>,
     /// What subscribers sent of their own accord.
     pub unprompted: Unprompted,
-    /// For each relay, the subscribers that used it when the run ended.
-    pub by_relay: Vec<u64>,
+    /// For each relay of the feed file.
+    pub by_relay: Vec<RelayTally>,
     /// How many subscribers complained of each thing.
     pub complaints: BTreeMap<String, u64>,
     /// A few broken promises, in words.
@@ -120,6 +120,19 @@ pub struct TransportTally {
     pub punctuality: Punctuality,
     /// Each displaced one's longest wait, over all faults.
     pub failover: Waits,
+}
+
+/// The results whose windows ended while their subscribers were on one relay.
+#[derive(Clone, Debug, Default, AddAssign, Serialize, Deserialize)]
+pub struct RelayTally {
+    /// Those who used it when the run ended.
+    pub subscribers: u64,
+    /// All the results.
+    pub punctuality: Punctuality,
+    /// Those that no fault disturbed.
+    pub undisturbed: Punctuality,
+    /// Their judged waits.
+    pub judged_waits: RoughWaits,
 }
 
 /// What some results cost their subscribers.

@@ -105,6 +105,16 @@ impl Display for Report {
         for role in BTreeSet::from_iter(self.machines.iter().map(MachineReport::role)) {
             line("machines", machines(role, &self.machines))?;
         }
+        let relays = self.by_relay.iter().map(|it| {
+            (format!("relay-{}", it.relay), it.undisturbed_on_time, it.judged_wait_ms, it.stolen_cores)
+        });
+        let swarms = self
+            .machines
+            .iter()
+            .map(|it| (it.host.clone(), it.undisturbed_on_time, it.judged_wait_ms, Some(it.stolen_cores)));
+        for (label, text) in [("by relay", slowest(relays)), ("by swarm", slowest(swarms))] {
+            text.into_iter().try_for_each(|text| line(label, text))?;
+        }
         for (name, Level { peaks, growth }) in self.levels.iter().filter(|_| self.duration_s >= LONG_RUN_S) {
             line(
                 "level",
@@ -164,6 +174,20 @@ impl FaultReport {
     pub fn name(&self) -> String {
         format!("{} {} at {} s", lowercase(self.action), lowercase(self.target), self.at_s)
     }
+}
+
+/// One line on the median and the slowest of several relays or subscribers' machines. Each comes with its name, its
+/// undisturbed results' share on time and their waits, and the cores that its host withheld.
+fn slowest(all: impl Iterator<Item = (String, Option<f64>, Quantiles, Option<f64>)>) -> Option<String> {
+    let mut all = Vec::from_iter(all.filter(|(_, on_time, ..)| on_time.is_some()));
+    all.sort_by(|a, b| b.2.p99.partial_cmp(&a.2.p99).expect("waits are numbers"));
+    let show = |(name, on_time, waits, stolen): &(String, _, Quantiles, Option<f64>)| {
+        let [p50, p99] = [waits.p50, waits.p99].map(milliseconds);
+        let stolen = stolen.map_or(String::new(), |cores| format!(", {cores:.2} cores withheld"));
+        format!("{name} ({} on time, p50 {p50}, p99 {p99} ms{stolen})", percent(*on_time))
+    };
+    let worst = Vec::from_iter(all[..WORST_SHOWN.min(all.len() / 2)].iter().map(show)).join(", ");
+    (all.len() > 1).then(|| format!("the median is {}; the slowest: {worst}", show(&all[all.len() / 2])))
 }
 
 /// One line on the machines that have a role, of which there is at least one.

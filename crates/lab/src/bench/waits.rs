@@ -6,6 +6,8 @@ use std::ops::AddAssign;
 use hdrhistogram::Histogram;
 use serde::{Deserialize, Serialize};
 
+use super::run::MS;
+
 /// Stands for the wait of a result that never came: a billion milliseconds.
 pub const FOR_EVER_NS: u64 = 1_000_000_000_000_000;
 
@@ -79,12 +81,44 @@ impl From<Waits> for Vec<(u64, u64)> {
         // The histogram has up to three times the buckets that three decimal figures need.
         let mut buckets = BTreeMap::new();
         for bucket in waits.0.iter_recorded() {
-            let units = bucket.value_iterated_to();
-            let step = 10u64.pow(units.max(1).ilog10().saturating_sub(2));
-            *buckets.entry(units.next_multiple_of(step)).or_default() += bucket.count_at_value();
+            *buckets.entry(round_up(bucket.value_iterated_to(), 3)).or_default() += bucket.count_at_value();
         }
         Self::from_iter(buckets)
     }
+}
+
+/// Waits in whole milliseconds to two figures, rounded up. Each machine's part has one of these for every relay.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct RoughWaits(BTreeMap<u64, u64>);
+
+impl RoughWaits {
+    /// Adds one wait.
+    pub fn record(&mut self, wait_ns: u64) {
+        *self.0.entry(round_up(wait_ns.min(FOR_EVER_NS).div_ceil(MS), 2)).or_default() += 1;
+    }
+
+    /// The summary that reports show.
+    pub fn quantiles(&self) -> Quantiles {
+        let count: u64 = self.0.values().sum();
+        let at = |percent: u64| {
+            let mut reached = self.0.iter().scan(0, |sum, (ms, count)| {
+                *sum += count;
+                Some((*ms, *sum))
+            });
+            reached.find(|(_, sum)| sum * 100 >= count * percent).map(|(ms, _)| ms as f64)
+        };
+        Quantiles { p50: at(50), p95: at(95), p99: at(99), max: at(100) }
+    }
+}
+
+impl AddAssign for RoughWaits {
+    fn add_assign(&mut self, other: Self) {
+        other.0.into_iter().for_each(|(ms, count)| *self.0.entry(ms).or_default() += count);
+    }
+}
+
+fn round_up(number: u64, figures: u32) -> u64 {
+    number.next_multiple_of(10u64.pow((number.max(1).ilog10() + 1).saturating_sub(figures)))
 }
 
 #[cfg(test)]

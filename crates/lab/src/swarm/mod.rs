@@ -51,8 +51,8 @@ type Relays = HashMap<Arc<str>, (usize, SocketAddr)>;
 pub struct Crowd {
     /// How many there are in the whole run.
     pub subscribers: u64,
-    /// These are the ones whose number leaves this remainder when divided by `parts`.
-    pub part: u64,
+    /// These are the ones whose number leaves one of these remainders when divided by `parts`.
+    pub part: RangeInclusive<u64>,
     /// Into how many parts the whole is split.
     pub parts: u64,
     /// When those without a `join` connect.
@@ -70,7 +70,9 @@ pub struct Crowd {
 impl Crowd {
     /// The numbers of its subscribers.
     pub fn seats(&self) -> impl Iterator<Item = u64> + use<> {
-        (self.part..self.subscribers).step_by(self.parts as usize)
+        let (part, subscribers) = (self.part.clone(), self.subscribers);
+        let rounds = (0..subscribers).step_by(self.parts as usize);
+        rounds.flat_map(move |first| first + part.start()..subscribers.min(first + part.end() + 1))
     }
 
     fn transport_of(&self, workload: &Workload, seat: u64) -> Transport {

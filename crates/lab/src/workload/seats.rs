@@ -87,8 +87,8 @@ impl Workload {
     }
 
     /// Whether it hits one machine of a spread run whose faults come from outside, where a share is a run of whole machines.
-    pub fn hits_part(&self, place: usize, part: u64, parts: u64) -> bool {
-        self.hits(place, (part as f64 + 0.5) / parts as f64)
+    pub fn hits_part(&self, place: usize, part: &RangeInclusive<u64>, parts: u64) -> bool {
+        self.hits(place, (part.start() + part.end() + 1) as f64 / 2.0 / parts as f64)
     }
 
     /// Those of the machine's `local` ports that an address's seats use where they have no address of their own, if faults hit shares.

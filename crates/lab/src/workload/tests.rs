@@ -157,7 +157,8 @@ fn each_fault_takes_the_next_share_of_addresses_or_of_machines() {
         percent_of_first_group(|seat| (0..2).any(|place| workload.hits_address(place, seat as u32))),
         80
     );
-    let parts = |place| Vec::from_iter((0..10).filter(|part| workload.hits_part(place, *part, 10)));
+    let parts =
+        |place| Vec::from_iter((0..10).filter(|part| workload.hits_part(place, &(*part..=*part), 10)));
     assert_eq!([0, 1].map(parts), [[0, 1, 2, 3], [4, 5, 6, 7]]);
 }
 

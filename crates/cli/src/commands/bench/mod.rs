@@ -121,12 +121,12 @@ impl WorkloadArgs {
 }
 
 impl AudienceArgs {
-    /// For a machine that plays one of `parts`.
-    fn audience(&self, parts: u64) -> Audience {
+    /// For a machine that plays `taken` of the `parts`.
+    fn audience(&self, taken: u64, parts: u64) -> Audience {
         let Self { subscribers, datagrams, no_datagrams, browsers, .. } = *self;
         let cores = thread::available_parallelism().map_or(1, |cores| cores.get() as u64);
         // A few subscribers may have a hundred queries each, or megabytes to verify.
-        let own = subscribers / parts;
+        let own = subscribers * taken / parts;
         let usual = own.div_ceil(1000).max(own.div_ceil(100).min(8));
         let threads = self.threads.map_or(usual.clamp(1, cores), NonZeroU64::get);
         let ramp = self.ramp.unwrap_or(Duration::from_millis((3000 + subscribers / 2).min(60_000)));
@@ -148,7 +148,7 @@ pub fn run(args: Args) -> Result<()> {
         return Err(BadInput("name a workload and --subscribers".into()).into());
     };
     let counts_json = args.against.contains(&Peer::UwsJson);
-    let (mut workload, audience) = (workload.load()?, Audience { counts_json, ..audience.audience(1) });
+    let (mut workload, audience) = (workload.load()?, Audience { counts_json, ..audience.audience(1, 1) });
     args.against.iter().try_for_each(|peer| peer.check_installed()).map_err(bad_input)?;
     let design = args.line.design(&mut workload, audience.subscribers)?;
     if design.is_some() || args.witnesses.witness_round_trip.is_some() {

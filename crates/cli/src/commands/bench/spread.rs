@@ -1,5 +1,6 @@
 //! The subcommands of `tickproof bench`, each of which plays one machine's part in a run.
 
+use std::ops::RangeInclusive;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -45,11 +46,11 @@ pub enum Part {
         run: RunArgs,
         #[command(flatten)]
         audience: AudienceArgs,
-        /// This machine's part, from 0
-        #[arg(long, value_name = "I")]
-        part: u64,
-        /// How many machines share the subscribers
-        #[arg(long, value_name = "N")]
+        /// This machine's part, from 0, or its first and last, such as 10-13
+        #[arg(long, value_name = "I[-J]", value_parser = parse_parts)]
+        part: RangeInclusive<u64>,
+        /// Into how many equal parts the subscribers are split
+        #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(..=1_000_000))]
         parts: u64,
         /// The --listen address of `bench load`
         #[arg(long, value_name = "ADDR")]
@@ -185,6 +186,13 @@ impl RunArgs {
     }
 }
 
+fn parse_parts(text: &str) -> Result<RangeInclusive<u64>> {
+    let (first, last) = text.split_once('-').unwrap_or((text, text));
+    let parts = first.parse()?..=last.parse()?;
+    ensure!(!parts.is_empty(), "the last part comes before the first");
+    Ok(parts)
+}
+
 impl Part {
     pub fn run(self) -> Result<()> {
         match self {
@@ -193,7 +201,7 @@ impl Part {
                 let nodes = if exchange.is_empty() { &run.feed.upstreams } else { &exchange };
                 spread::load(&run, &PublisherFile::load(&to)?, nodes, listener, linger, &args.out)
             }
-            Self::Swarm { part, parts, .. } if part >= parts => {
+            Self::Swarm { part, parts, .. } if *part.end() >= parts => {
                 Err(BadInput("--part counts from 0, and must be less than --parts".into()).into())
             }
             Self::Swarm {
@@ -208,7 +216,7 @@ impl Part {
                 clock_slack,
                 inject,
             } => {
-                let (run, audience) = (args.load()?, audience.audience(parts));
+                let (run, audience) = (args.load()?, audience.audience(part.clone().count() as u64, parts));
                 ensure!(
                     certificate.is_some() || !audience.has_browsers(&run.workload),
                     BadInput("browsers need --certificate, which `tickproof bench certificate` makes".into())

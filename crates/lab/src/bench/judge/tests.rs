@@ -60,7 +60,7 @@ fn report_on(run: Run, hits: &[Hit], plant: impl FnOnce(&mut Visit)) -> Report {
     plant(&mut visits[0]);
     let crowd = Crowd {
         subscribers: 1,
-        part: 0,
+        part: 0..=0,
         parts: 1,
         ramp_ns: 0..0,
         threads: 1,
@@ -96,6 +96,22 @@ fn fail_over(visit: &mut Visit, recovers: bool) {
 
 fn hit(relay: usize) -> [Hit; 1] {
     [Hit { fault: 0, scope: Scope::Relay(relay), span_ns: 15 * SECOND..u64::MAX }]
+}
+
+#[test]
+fn a_late_result_counts_for_the_relay_that_owed_it() {
+    let by_relay = |hits: &[Hit]| {
+        let mut run = run(KILL_RELAY, "");
+        run.feed.relays = vec!["first:1".into(), "second:1".into()];
+        let relays = report_on(run, hits, |visit| fail_over(visit, true)).by_relay.into_iter();
+        Vec::from_iter(
+            relays.map(|it| (it.results, it.on_time, it.undisturbed_on_time, it.judged_wait_ms.p99)),
+        )
+    };
+    // Waits fall from 1 s at 15 s, and the move comes at 15.5 s.
+    let (first, second) = (Some(0.90909), Some(0.93333));
+    assert_eq!(by_relay(&[]), [(55, first, first, Some(1000.0)), (45, second, second, Some(500.0))]);
+    assert_eq!(by_relay(&hit(0)), [(55, first, Some(1.0), Some(2.0)), (45, second, Some(1.0), Some(100.0))]);
 }
 
 #[test]

@@ -6,6 +6,8 @@ use crate::bench::limits::{FULL, HOLD_UP_MS};
 use crate::bench::recovery::Punctuality;
 use crate::bench::report::{Measured, rounded};
 use crate::bench::surroundings::Second;
+use crate::bench::tally::RelayTally;
+use crate::bench::waits::Quantiles;
 
 /// A machine as one part saw it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -23,6 +25,9 @@ pub struct Machine {
     pub measured: Measured,
     /// Its own subscribers' results in each second, if it had any.
     pub results: Vec<Punctuality>,
+    pub subscribers: u64,
+    /// The same results over all relays.
+    pub served: RelayTally,
 }
 
 /// One machine of a spread run.
@@ -42,7 +47,10 @@ pub struct MachineReport {
     pub packets: f64,
     pub peak_packets: f64,
     pub dropped_packets: u64,
+    pub subscribers: u64,
     pub on_time: Option<f64>,
+    pub undisturbed_on_time: Option<f64>,
+    pub judged_wait_ms: Quantiles,
 }
 
 impl Machine {
@@ -80,7 +88,10 @@ impl Machine {
                 .map(traffic)
                 .map(|it| it.device_drops + it.socket_drops + it.unsent)
                 .sum(),
+            subscribers: self.subscribers,
             on_time: Punctuality::sum(&self.results).share(),
+            undisturbed_on_time: self.served.undisturbed.share(),
+            judged_wait_ms: self.served.judged_waits.quantiles(),
         }
     }
 }

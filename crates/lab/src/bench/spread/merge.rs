@@ -34,9 +34,11 @@ pub fn merge(paths: &[PathBuf]) -> Result<Report> {
             machine.parts.push(watched.part);
             machine.measured.surroundings = watched.seconds;
             machine.measured.usages.extend(part.usages.clone());
-            part.watched
-                .iter()
-                .for_each(|(.., own)| add_each(&mut machine.results, by_second(&own.punctuality)));
+            if let Some((.., own)) = &part.watched {
+                add_each(&mut machine.results, by_second(&own.punctuality));
+                machine.subscribers += own.groups.iter().map(|group| group.subscribers).sum::<u64>();
+                own.by_relay.iter().for_each(|relay| machine.served += relay.clone());
+            }
         }
         usages.extend(part.usages);
         strikes.push(part.strikes);
@@ -45,7 +47,9 @@ pub fn merge(paths: &[PathBuf]) -> Result<Report> {
             let same =
                 *split.get_or_insert((crowd.subscribers, crowd.parts)) == (crowd.subscribers, crowd.parts);
             ensure!(same, "{name} has another --subscribers or --parts");
-            ensure!(numbers.insert(crowd.part), "{name} repeats part {}", crowd.part);
+            for number in crowd.part {
+                ensure!(numbers.insert(number), "{name} repeats part {number}");
+            }
             slack = slack.max(allowed.fault);
             tally += watched;
         }
@@ -58,6 +62,13 @@ pub fn merge(paths: &[PathBuf]) -> Result<Report> {
     let mut report = Report::new(&run, &tally, &measured);
     report.set_limits(limits(&machines, &by_second(&tally.punctuality), report.held == report.subscribers));
     report.machines = machines.iter().map(|(host, machine)| machine.report(host)).collect();
+    for relay in &mut report.by_relay {
+        let name = format!("relay-{}", relay.relay);
+        if let Some(machine) = report.machines.iter().find(|machine| machine.parts.contains(&name)) {
+            relay.host = Some(machine.host.clone());
+            (relay.busy_cores, relay.stolen_cores) = (Some(machine.busy_cores), Some(machine.stolen_cores));
+        }
+    }
     report.cores_provisioned = report.machines.iter().map(|machine| machine.cores).sum();
     report.cores_used = rounded(report.machines.iter().map(|machine| machine.busy_cores).sum());
     let (subscribers, parts) = split.unwrap_or((0, 1));
@@ -77,7 +88,7 @@ pub fn merge(paths: &[PathBuf]) -> Result<Report> {
 /// Each machine's limits, in the seconds in which the whole run was late. A swarm's machine explains only its own results.
 fn limits(machines: &BTreeMap<String, Machine>, all: &[Punctuality], is_held: bool) -> Vec<Limit> {
     let (mut found, late) = (BTreeMap::<_, (BTreeSet<_>, Vec<_>)>::new(), limits::late_seconds(all, is_held));
-    for (host, Machine { parts, measured, results }) in machines {
+    for (host, Machine { parts, measured, results, .. }) in machines {
         let own = if results.is_empty() { late.clone() } else { limits::late_seconds(results, is_held) };
         let both = Vec::from_iter(late.iter().zip(own).map(|(late, own)| *late && own));
         for Limit { part, sign, seconds, .. } in limits::find(results, &both, measured) {

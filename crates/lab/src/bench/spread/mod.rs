@@ -42,7 +42,7 @@ use crate::threads::joined;
 use crate::workload::{Action, Target};
 
 /// The version of a part's file.
-const VERSION: u32 = 5;
+const VERSION: u32 = 6;
 /// The longest ledger taken: hours of one entry a millisecond.
 const MAX_LEDGER_BYTES: u64 = 256 << 20;
 /// How long a checker keeps asking for the ledger, which takes in the wait for the last acknowledgement.
@@ -185,7 +185,7 @@ pub fn swarm(
     };
     let visits = thread::scope(|scope| {
         let usages = scope.spawn(|| meter::measure(run.span(), || processes.clone(), |_| {}));
-        let machine = scope.spawn(|| watch_machine(run, format!("swarm-{}", crowd.part)));
+        let machine = scope.spawn(|| watch_machine(run, format!("swarm-{}", crowd.part.start())));
         if let Some(network) = network {
             part.note(strikes::follow(run, network, |fault| fault.target == Target::Region, cut, |_| Ok(())));
         }
