@@ -177,7 +177,7 @@ impl Doctor {
         let base = self.views.iter().rfind(|view| view.end().0 <= first_edited)?;
         let (feed, signer) = (genuine.feed(), impostor(genuine.feed(), genuine.latest()?.delegation.serial));
         let mut next = Seq(base.latest().map_or(0, |latest| latest.details.trade_count) + 1);
-        let mut fork: Option<View> = None;
+        let mut fork = base.fork();
         for epoch in base.end().0..genuine.end().0 {
             let signed = genuine.epoch(Epoch(epoch)).ok()?;
             let decode = || Cow::Owned(signed.body.trades(feed, Epoch(epoch)));
@@ -193,10 +193,9 @@ impl Doctor {
             next.0 += batch.len() as u64;
             let amendments = misreported.remove(&epoch).unwrap_or_else(|| signed.body.amendments());
             let body = batch.index(feed, Epoch(epoch)).amending(&amendments);
-            fork =
-                Some(fork.as_ref().unwrap_or(base).extend(body, vec![signed.details.nonces], &signer).ok()?);
+            fork = fork.extend(body, vec![signed.details.nonces], &signer).ok()?;
         }
-        fork
+        Some(fork)
     }
 
     fn prove(&mut self, view: &View, victim: &Victim, plan: &Plan) -> Option<Vec<u8>> {

@@ -248,6 +248,8 @@ pub(super) struct Scratch {
     pub next_ahead: usize,
     /// What was gathered of the page before, until there is time to free it.
     pub spent: Vec<GatheredBlock>,
+    /// Whether it lacks the open page's epochs before a [fork](crate::View::fork). Only the page's end needs those.
+    pub is_partial: bool,
 }
 
 /// A state hands its scratch on to its successor: a copy for each epoch was a third of the rebuilding.
@@ -270,7 +272,8 @@ impl Handover {
 impl State {
     /// It is worked out again if an earlier successor, even a failed one, has taken it.
     pub(super) fn take_scratch(&self) -> Scratch {
-        let handed = self.scratch.0.lock().take();
+        let ends_page = (self.end + 1).is_multiple_of(PAGE_EPOCHS);
+        let handed = self.scratch.0.lock().take().filter(|scratch| !(scratch.is_partial && ends_page));
         handed.unwrap_or_else(|| self.gather_again().expect(GENUINE))
     }
 

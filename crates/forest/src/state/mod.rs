@@ -2,6 +2,7 @@
 
 mod ahead;
 mod block;
+mod fork;
 mod gathered;
 mod order;
 mod past;
