@@ -40,6 +40,7 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | **Exchange** | |
 | [recording-heads](recording-heads.md) | A head is signed only once the log has recorded it, and what that costs |
 | [agreeing-on-heads](agreeing-on-heads.md) | Members compare heads before signing, and a restored exchange takes history back from relays |
+| [agreeing-on-quotes](agreeing-on-quotes.md) | The entry that records a head also names the quotes that a majority has derived |
 | [slow-and-far-members](slow-and-far-members.md) | A slow member costs no more than a dead one, and links use BBR only under loss |
 | [packs](packs.md) | History in packs, rare checkpoints, and what outages and idle symbols cost |
 | [whole-rows](whole-rows.md) | Only whole rows are published, and only the same rows are skipped |

@@ -62,7 +62,7 @@ So a few wild lanes are worth listing, their number varies, and no list helps wh
 A relay of 0.5.0 hangs up on any extension of the feed, and the encoding of an epoch is also that of the members' logs. Asking for an extension would have made a new relay dial an old member twice, and every upstream pack and code each epoch twice.
 The signatures go in a skippable zstd frame behind the epoch instead. Every release reads the same bytes, in any order of upgrades. They take about 300 B an epoch.
 
-Members compare heads before they sign, and not quotes. A member whose build or memory is faulty could thus sign false quotes. Honest relays would refuse and count them, but a lying relay that knew the fault could serve them.
+At first members compared heads before they signed, and not quotes. [They now compare both](agreeing-on-quotes.md).
 
 ## History is still on the live path
 

@@ -3,10 +3,14 @@
 //! Each member streams its heads' digests to every other. A head names the one before, so agreeing on one epoch is
 //! agreeing on all before it. A member's word binds it to nothing, and is gone when it restarts: only the log decides
 //! what is signed. Asking a majority first keeps out of the log a head that sound nodes could not build.
+//!
+//! Each head comes with a digest of that epoch's quotes, if its builder has derived them. They are recorded by the same rule,
+//! but epoch by epoch, since no head depends on them.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::sync::OnceLock;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -33,13 +37,23 @@ const REPORT_EVERY: Duration = Duration::from_millis(100);
 const SILENCE: Duration = Duration::from_secs(1);
 const REDIAL: Duration = Duration::from_millis(50);
 
+/// The [digests](tickproof_forest::Draft::quotes_digest) of the quotes that may be signed.
+pub(crate) type AgreedQuotes = BTreeMap<Epoch, [u8; 32]>;
+
+/// What a member has built for one epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Digests {
+    head: [u8; 32],
+    quotes: Option<[u8; 32]>,
+}
+
 /// The digests of consecutive heads. A member tells each other one of them whenever it has built one, and every [`REPORT_EVERY`].
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Heads {
     /// The index in the log at which their builder last started afresh, from a snapshot or from history taken back.
     since: u64,
     first: u64,
-    digests: VecDeque<[u8; 32]>,
+    digests: VecDeque<Digests>,
     /// Whether their builder had come to follow another node than the listener, whose log may then lack their epochs.
     follows_another: bool,
 }
@@ -54,6 +68,10 @@ impl Heads {
     }
 
     fn get(&self, epoch: u64) -> Option<[u8; 32]> {
+        self.digests_of(epoch).map(|digests| digests.head)
+    }
+
+    fn digests_of(&self, epoch: u64) -> Option<Digests> {
         self.digests.get(usize::try_from(epoch.checked_sub(self.first)?).ok()?).copied()
     }
 
@@ -103,6 +121,14 @@ impl Recorded {
     }
 }
 
+/// What the leader may record next.
+pub(crate) struct Agreed {
+    pub(crate) recorded: Recorded,
+    pub(crate) quotes: AgreedQuotes,
+    /// Whether the last epoch's quotes have no majority, and may get one from members that are about to report it.
+    pub(crate) awaits_quotes: bool,
+}
+
 pub(crate) struct Agreement {
     id: NodeId,
     members: watch::Receiver<Members>,
@@ -119,6 +145,8 @@ pub(crate) struct Agreement {
     linked: Mutex<BTreeSet<NodeId>>,
     witnesses: watch::Sender<Witnesses>,
     pub(crate) doubt: Doubt,
+    /// For how many epochs this node has derived other quotes than the log records.
+    pub(crate) misquoted_epochs: AtomicU64,
 }
 
 impl Agreement {
@@ -137,6 +165,7 @@ impl Agreement {
             current,
             linked,
             witnesses: Default::default(),
+            misquoted_epochs: AtomicU64::new(0),
         }
     }
 
@@ -151,7 +180,7 @@ impl Agreement {
 
     /// Tells the members that this node has started afresh at index `since` of the log, from the head before `end`.
     pub(crate) fn start_from(&self, since: u64, end: Epoch, head: Digest) {
-        let digests = VecDeque::from_iter((end.0 > 0).then_some(head.0));
+        let digests = VecDeque::from_iter((end.0 > 0).then_some(Digests { head: head.0, quotes: None }));
         self.own.send_replace(Heads {
             since,
             first: end.0.saturating_sub(1),
@@ -160,9 +189,10 @@ impl Agreement {
         });
     }
 
-    /// Tells the members of the next heads that this node has built.
-    pub(crate) fn announce(&self, heads: &[Digest]) {
-        let digests = heads.iter().map(|head| head.0).collect();
+    /// Tells the members of the next heads that this node has built, and of their quotes.
+    pub(crate) fn announce(&self, built: impl Iterator<Item = (Digest, Option<Digest>)>) {
+        let digests =
+            built.map(|(head, quotes)| Digests { head: head.0, quotes: quotes.map(|it| it.0) }).collect();
         self.own.send_modify(|own| own.merge(Heads { first: own.end(), digests, ..*own }));
         self.changed.notify_one();
     }
@@ -240,7 +270,7 @@ impl Agreement {
     /// The newest head past `recorded`, and before the epoch `end`, that a majority of each set of voters has built while following this node, which
     /// need not be one of them. A leader may have a successor without knowing, and a record of that one's head would
     /// stop every node if only this log outlived them.
-    pub(crate) fn agreed(&self, recorded: Recorded, end: Epoch) -> Option<Recorded> {
+    pub(crate) fn agreed(&self, recorded: Recorded, end: Epoch) -> Option<Agreed> {
         self.agreed_among(recorded, end, |heads| !heads.follows_another)
     }
 
@@ -249,7 +279,7 @@ impl Agreement {
         recorded: Recorded,
         end: Epoch,
         counts: impl Fn(&Heads) -> bool,
-    ) -> Option<Recorded> {
+    ) -> Option<Agreed> {
         let (members, own, others) = (self.members.borrow(), self.own.borrow(), self.others.lock());
         let all = others.iter().chain((!self.doubt.is_own()).then_some((&self.id, &*own)));
         let built: BTreeMap<_, _> =
@@ -261,7 +291,27 @@ impl Agreement {
             let epoch = (recorded.end.0.max(heads.first)..heads.end().min(end.0)).rev().find(is_agreed)?;
             Some(Recorded { end: Epoch(epoch + 1), head: Digest(heads.get(epoch)?), ..recorded })
         };
-        built.values().filter_map(newest_of).max_by_key(|agreed| agreed.end)
+        let next = built.values().filter_map(newest_of).max_by_key(|agreed| agreed.end)?;
+
+        // Only the members that have built that head count, since they have built the same heads before it.
+        let last = next.end.0 - 1;
+        let derived = |id: NodeId, epoch: u64| {
+            built.get(&id).filter(|it| it.get(last) == Some(next.head.0))?.digests_of(epoch)?.quotes
+        };
+        let chosen = |epoch: u64, also: &dyn Fn(NodeId) -> bool| {
+            let mut all = built.keys().filter_map(|id| derived(**id, epoch));
+            all.find(|quotes| members.is_majority(|id| derived(id, epoch) == Some(*quotes) || also(id)))
+        };
+        let quotes =
+            (recorded.end.0..=last).filter_map(|epoch| Some((Epoch(epoch), chosen(epoch, &|_| false)?)));
+        let quotes = AgreedQuotes::from_iter(quotes);
+        let is_deriving = |id: NodeId| {
+            built
+                .get(&id)
+                .is_some_and(|it| it.end() == last && it.digests.back().is_some_and(|it| it.quotes.is_some()))
+        };
+        let awaits_quotes = !quotes.contains_key(&Epoch(last)) && chosen(last, &is_deriving).is_some();
+        Some(Agreed { recorded: next, quotes, awaits_quotes })
     }
 
     /// Says so if signing waits for a member that could settle a difference.
@@ -340,7 +390,8 @@ mod tests {
     use super::*;
 
     fn heads(first: u64, digests: &[u8]) -> Heads {
-        Heads { first, digests: digests.iter().map(|byte| [*byte; 32]).collect(), ..Heads::default() }
+        let digests = digests.iter().map(|byte| Digests { head: [*byte; 32], quotes: None });
+        Heads { first, digests: digests.collect(), ..Heads::default() }
     }
 
     /// The log has fixed head 0 for epoch 6.
@@ -357,7 +408,52 @@ mod tests {
         let agreement = among(sets);
         agreement.own.send_replace(built[0].clone());
         agreement.others.lock().extend((0..).zip(built).skip(1));
-        agreement.agreed(recorded, Epoch(99)).map(|agreed| (agreed.end.0 - 1, agreed.head.0[0]))
+        agreement.agreed(recorded, Epoch(99)).map(|it| (it.recorded.end.0 - 1, it.recorded.head.0[0]))
+    }
+
+    /// Each member has built nothing yet, or one of two heads for epoch 7 with no quotes or with one of two versions.
+    #[test]
+    fn quotes_are_recorded_just_if_a_majority_has_derived_them_with_the_recorded_head() {
+        const SAID: [Option<(u8, Option<u8>)>; 6] = [
+            None,
+            Some((1, None)),
+            Some((1, Some(1))),
+            Some((1, Some(2))),
+            Some((2, Some(1))),
+            Some((2, None)),
+        ];
+        for sets in [&[&[0, 1, 2][..]][..], &[&[0, 1, 2], &[0, 1, 3]], &[&[0, 1, 2, 3, 4]]] {
+            for code in 0..SAID.len().pow(5) {
+                let said = [0, 1, 2, 3, 4].map(|id| SAID[code / SAID.len().pow(id) % SAID.len()]);
+                let built = said.map(|said| {
+                    let digests = [Some((0, Some(0))), said].into_iter().flatten();
+                    let digests =
+                        digests.map(|(head, it)| Digests { head: [head; 32], quotes: it.map(|it| [it; 32]) });
+                    Heads { first: 6, digests: digests.collect(), ..Heads::default() }
+                });
+                let agreement = among(sets);
+                agreement.own.send_replace(built[0].clone());
+                agreement.others.lock().extend((0..).zip(built).skip(1));
+                let Some(agreed) = agreement.agreed(RECORDED, Epoch(99)) else { continue };
+                let with_majority = |counts_silent: bool| {
+                    [1, 2].into_iter().find(|quotes| {
+                        let own = Some((agreed.recorded.head.0[0], Some(*quotes)));
+                        let counts = |id: &&NodeId| {
+                            said[**id as usize] == own || counts_silent && said[**id as usize].is_none()
+                        };
+                        said.contains(&own)
+                            && sets.iter().all(|set| 2 * set.iter().filter(counts).count() > set.len())
+                    })
+                };
+                let expected = AgreedQuotes::from_iter(with_majority(false).map(|it| (Epoch(7), [it; 32])));
+                assert_eq!(
+                    agreed.awaits_quotes,
+                    expected.is_empty() && with_majority(true).is_some(),
+                    "{said:?}"
+                );
+                assert_eq!(agreed.quotes, expected, "{said:?}");
+            }
+        }
     }
 
     /// The head for epoch 7 that is recorded, if node N has built `built[N]`.

@@ -1,4 +1,4 @@
-//! The thread that builds each closed epoch's trees and head, in memory, and tells the members of that head.
+//! The thread that builds each closed epoch's trees, head and quotes, in memory, and tells the members of them.
 //!
 //! It runs beside the [signing thread](crate::sealer). In a burst the next epoch is closed before a head is recorded,
 //! and that head would otherwise wait to be signed until every epoch before its record was built.
@@ -43,7 +43,12 @@ pub(crate) struct Builder {
 
 impl Builder {
     /// It builds the epochs after `view`.
-    pub(crate) fn start(view: &View, agreement: Arc<Agreement>, halt: Halt) -> Result<Self> {
+    pub(crate) fn start(
+        view: &View,
+        agreement: Arc<Agreement>,
+        host: Arc<dyn Host>,
+        halt: Halt,
+    ) -> Result<Self> {
         let ((orders, queue), (done, built)) = (mpsc::sync_channel(QUEUE), mpsc::channel());
         let (feed, mut tip) = (*view.feed(), view.tip());
         let thread = thread::Builder::new().name("builder".into()).spawn(move || {
@@ -51,8 +56,9 @@ impl Builder {
                 // A whole page at once is an outage, which nobody follows live.
                 tip.has_quotes = order.len() < PAGE_EPOCHS as usize;
                 let epochs = order.into_iter().map(|contents| build(&feed, &mut tip, contents));
-                let epochs = epochs.collect::<Result<Vec<_>>>()?;
-                agreement.announce(&Vec::from_iter(epochs.iter().map(|epoch| epoch.head)));
+                let mut epochs = epochs.collect::<Result<Vec<_>>>()?;
+                epochs.iter_mut().for_each(|epoch| host.after_building(&mut epoch.draft));
+                agreement.announce(epochs.iter().map(|epoch| (epoch.head, epoch.draft.quotes_digest())));
                 done.send(epochs).ok();
                 Ok(())
             };

@@ -9,6 +9,7 @@ use tickproof_core::{Epoch, Nonce};
 use tickproof_publisher::Note;
 use tickproof_publisher::protocol::{Open, Rows};
 
+use crate::agreement::AgreedQuotes;
 use crate::ledger::{Change, Keeping, MAX_RECORD_BYTES, ProgressChange, Witnesses};
 use crate::member::NodeId;
 use crate::register::Seats;
@@ -72,6 +73,9 @@ pub(crate) enum Command {
     Progress(ProgressChange),
     /// Says that more history is kept outside the members and the witnesses, or given up. Nothing else permits deletion.
     Kept(Keeping),
+    /// As `Record`, with the [digest](tickproof_forest::Draft::quotes_digest) of the quotes that a majority has derived for
+    /// each of those epochs, where there is one. Nodes sign no other quotes.
+    RecordQuoted { epoch: Epoch, head: [u8; 32], quotes: AgreedQuotes },
 }
 
 /// A publisher's batch with its exchange time.

@@ -7,7 +7,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use futures_util::future::BoxFuture;
 use tickproof_core::Epoch;
 use tickproof_disk::Disk;
-use tickproof_forest::Batch;
+use tickproof_forest::{Batch, Draft};
 use tickproof_publisher::link::{Socket, connect_tcp};
 
 /// Everything that a node's safety depends on passes through here, so a test can make it fail.
@@ -35,6 +35,9 @@ pub trait Host: Disk {
 
     /// Sees an epoch's trades on the signing thread, where a faulty build or memory could change them.
     fn before_building(&self, _epoch: Epoch, _trades: &mut Batch) {}
+
+    /// Likewise sees what was built from them, before the other members are told.
+    fn after_building(&self, _draft: &mut Draft) {}
 }
 
 /// The machine as it is.

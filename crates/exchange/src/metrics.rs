@@ -1,6 +1,7 @@
 //! Prometheus metrics and the readiness check.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use anyhow::{Context, Result};
 use tickproof_core::Epoch;
@@ -26,6 +27,11 @@ pub(crate) fn serve(shared: &Arc<Shared>, address: &str) -> Result<Endpoint> {
     let node = shared.clone();
     let help = "Writes to the replicated log that took 100 ms or more";
     counter(&mut registry, "exchange_slow_writes", help, move || node.consensus.slow_writes());
+    let agreement = shared.agreement.clone();
+    let help = "Epochs offered without quotes, because this member derived others than most members";
+    counter(&mut registry, "exchange_misquoted_epochs", help, move || {
+        agreement.misquoted_epochs.load(Ordering::Relaxed)
+    });
 
     let mut show = |name, help, read: fn(&Shared, &NodeStatus) -> f64| {
         let shared = shared.clone();

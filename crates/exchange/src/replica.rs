@@ -13,7 +13,7 @@ use tickproof_forest::{Batch, Checkpoint, PAGE_EPOCHS, SignedEpoch, View};
 use tickproof_publisher::Note;
 use tokio::sync::watch;
 
-use crate::agreement::{Agreement, Recorded};
+use crate::agreement::{AgreedQuotes, Agreement, Recorded};
 use crate::command::{Command, Outcome, Stamped};
 use crate::kinds;
 use crate::ledger::{Ledger, OpenEpoch, RecordsKey, Said};
@@ -139,7 +139,8 @@ impl Replica {
             }
             Command::RevokePublisher { name } => self.ledger.lock().streams.revoke_publisher(&name).into(),
             Command::Rotate(key) => self.rotate(key)?,
-            Command::Record { epoch, head } => self.record(epoch, Digest(head)).await?,
+            Command::Record { epoch, head } => self.record(epoch, Digest(head), AgreedQuotes::new()).await?,
+            Command::RecordQuoted { epoch, head, quotes } => self.record(epoch, Digest(head), quotes).await?,
             Command::TakeBack { checkpoint, epochs } => self.take_back(index, checkpoint, &epochs).await?,
             Command::Fork { serial, reason } => self.fork(serial, reason),
             Command::Halt => {
@@ -304,8 +305,8 @@ impl Replica {
         Ok(Outcome::Done)
     }
 
-    async fn record(&mut self, epoch: Epoch, head: Digest) -> Result<Outcome> {
-        self.sealer.record(epoch, head).await?;
+    async fn record(&mut self, epoch: Epoch, head: Digest, quotes: AgreedQuotes) -> Result<Outcome> {
+        self.sealer.record(epoch, head, quotes).await?;
         let mut ledger = self.ledger.lock();
         if epoch >= ledger.recorded.end {
             (ledger.recorded.end, ledger.recorded.head) = (epoch.next(), head);

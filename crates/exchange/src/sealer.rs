@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::thread;
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -9,11 +10,11 @@ use parking_lot::Mutex;
 use rayon::ThreadPoolBuilder;
 use tickproof_core::{Amendment, Digest, Epoch, Feed, Format, Keyring, Nonce, Signer, Word};
 use tickproof_forest::{
-    Batch, Body, Checkpoint, Forest, Kind, Location, PAGE_EPOCHS, Retention, SignedEpoch, View,
+    Batch, Body, Checkpoint, Forest, Kind, Location, PAGE_EPOCHS, Quoting, Retention, SignedEpoch, View,
 };
 use tokio::sync::{mpsc, oneshot, watch};
 
-use crate::agreement::Agreement;
+use crate::agreement::{AgreedQuotes, Agreement};
 use crate::builder::{Builder, Built, Contents};
 use crate::file_set::FileSet;
 use crate::halt::Halt;
@@ -97,8 +98,8 @@ pub(crate) enum Anew {
 enum Step {
     /// The epochs of one `Seal`, of which only the first has trades.
     Closed(Vec<ClosedEpoch>),
-    /// The log has recorded this head.
-    Recorded(Epoch, Digest),
+    /// The log has recorded this head, and these quotes.
+    Recorded(Epoch, Digest, AgreedQuotes),
 }
 
 /// What the thread works with.
@@ -136,8 +137,8 @@ impl Sealer {
         self.queue(Job::Commit(Step::Closed(epochs))).await
     }
 
-    pub(crate) async fn record(&self, epoch: Epoch, head: Digest) -> Result<()> {
-        self.queue(Job::Commit(Step::Recorded(epoch, head))).await
+    pub(crate) async fn record(&self, epoch: Epoch, head: Digest, quotes: AgreedQuotes) -> Result<()> {
+        self.queue(Job::Commit(Step::Recorded(epoch, head, quotes))).await
     }
 
     /// Moves the forest to `place`, and drops the epochs that are not signed. Also says where it has left its history, if it has.
@@ -245,17 +246,17 @@ impl<'a> Worker<'a> {
         //    A crash before that loses rows that nobody was told of, and their publisher sends them again.
         // 2. At the epoch's end the same has happened to its `Seal`, which `replica` has applied. From here on no
         //    crash changes the epoch's trades; before, the next leader seals it with those that were committed.
-        let recorded = match step {
+        let (recorded, quotes) = match step {
             // 3. Build the trees and the head, in memory, and tell the members (`builder`). A crash leaves nothing of this.
             Step::Closed(epochs) => {
                 let contents = epochs.into_iter().map(|closed| self.index(closed)).collect();
                 self.builder.order(contents)?;
-                0
+                (0, AgreedQuotes::new())
             }
             // 4. Most witnesses have marked the `Seal` meanwhile (`register`), and the leader has committed a head that a
             //    majority built (`history_guard`). From here on no crash, lost disk, rollback or new build changes it.
             //    A node that built another stops, with nothing of it signed or on disk.
-            Step::Recorded(epoch, head) => self.covered_by(epoch, head)?,
+            Step::Recorded(epoch, head, quotes) => (self.covered_by(epoch, head)?, quotes),
         };
         for _ in 0..recorded {
             let (
@@ -263,11 +264,14 @@ impl<'a> Worker<'a> {
                 Built { draft, head, at_ns },
             ) = self.unsigned.pop_front().zip(self.built.pop_front()).expect("only built epochs are counted");
             // Held until after the offer, since freeing what only it holds takes milliseconds at a page end.
-            let (_previous, recorded_ns) = (self.forest.view(), RealHost.wall_ns());
+            let (previous, recorded_ns) = (self.forest.view(), RealHost.wall_ns());
 
             // 5. Sign. At a page's end its files are written behind, and a crash may tear them: the log makes
-            //    them again. Ed25519 is deterministic, so a second signing gives the same bytes.
-            let view = self.forest.sign(draft, &signer)?;
+            //    them again. Ed25519 is deterministic, so a second signing gives the same bytes. Quotes are
+            //    signed only if the record has them too, and an epoch is whole without.
+            let agreed = quotes.get(&draft.head().epoch).copied().map(Digest);
+            let view = self.forest.sign(draft.agreeing_with(agreed), &signer)?;
+            self.note_quoting(&previous, &view);
             ensure!(view.head() == head, "the head of epoch {} changed in memory", view.end().0 - 1);
 
             // 6. Offer it to relays, and only then let `ingest` acknowledge it. After a crash in between, the next
@@ -337,7 +341,7 @@ impl<'a> Worker<'a> {
         self.builder.stop();
         self.built.clear();
         agreement.start_from(index, view.end(), view.head());
-        self.builder = Builder::start(&view, agreement.clone(), self.halt.clone())?;
+        self.builder = Builder::start(&view, agreement.clone(), self.around.host.clone(), self.halt.clone())?;
         match anew {
             Anew::Key(signer) => self.unsigned.iter_mut().for_each(|it| it.contents.signer = signer.clone()),
             Anew::Stint(resumed) => {
@@ -373,6 +377,20 @@ impl<'a> Worker<'a> {
              its memory, erase its data folder and start it once more, to copy the other members"
         );
         Ok(place.map_or(0, |place| place + 1))
+    }
+
+    /// No head depends on quotes, so a node whose own differ goes on. Else no later build could derive other ones from this log.
+    fn note_quoting(&self, previous: &View, view: &View) {
+        if view.quoting() == Quoting::Differing {
+            self.around.agreement.misquoted_epochs.fetch_add(1, Ordering::Relaxed);
+            if previous.quoting() != Quoting::Differing {
+                tracing::error!(
+                    epoch = view.end().0 - 1,
+                    "this member has derived other quotes than most members, and offers its epochs without them. Check \
+                     that it runs their build, test its memory, and restart it"
+                );
+            }
+        }
     }
 
     fn offer(&self, view: &Arc<View>) {
@@ -432,7 +450,7 @@ impl<'a> Worker<'a> {
             let first = left.parts_from(&view).unwrap_or(left.end());
             around.taken.lock().insert_pages(Kind::Trades, first.0 / PAGE_EPOCHS..view.end().0 / PAGE_EPOCHS);
         }
-        let builder = Builder::start(&view, around.agreement.clone(), halt.clone())?;
+        let builder = Builder::start(&view, around.agreement.clone(), around.host.clone(), halt.clone())?;
         let ((unsigned, built, held_back), resumed) = (Default::default(), view.tip().stint().resumed());
         let worker = Self { around, halt, forest, builder, unsigned, built, resumed, held_back };
         around.agreement.start_from(place.index, view.end(), view.head());

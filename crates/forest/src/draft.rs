@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tickproof_core::{Details, Digest, Epoch, Feed, Format, Head, Nonce, Stint};
 
 use crate::Tree;
-use crate::quotes::{Basis, Unsalted};
+use crate::quotes::{Basis, Permit, Unsalted};
 use crate::state::{Finished, State};
 use crate::threads::Threads;
 use crate::{Body, ForestError, MAX_BODY_BYTES, MAX_NONCE_ROOTS};
@@ -34,6 +34,7 @@ pub struct Draft {
     pub(crate) body: Body,
     pub(crate) has_cut: bool,
     pub(crate) quotes: Option<Arc<Unsalted>>,
+    pub(crate) permit: Permit,
 }
 
 impl Draft {
@@ -106,6 +107,7 @@ impl Tip {
             body,
             has_cut: self.format == Format::Two,
             quotes,
+            permit: Permit::Any,
         })
     }
 }

@@ -30,10 +30,12 @@ pub(super) fn hash_after(before: Option<[u8; 32]>, entry: &Entry) -> Result<Opti
 
 /// Whether the witnesses should hear of it at once. Any other entry is marked with the next `Seal`, before anybody relies on it.
 pub(super) fn is_urgent(entry: &Entry) -> bool {
-    use Command::{Add, AddNoted, Amend, Open, Record};
+    use Command::{Add, AddNoted, Amend, Open, Record, RecordQuoted};
     !matches!(
         entry.payload,
-        EntryPayload::Normal(Add { .. } | AddNoted { .. } | Amend { .. } | Open { .. } | Record { .. })
+        EntryPayload::Normal(
+            Add { .. } | AddNoted { .. } | Amend { .. } | Open { .. } | Record { .. } | RecordQuoted { .. }
+        )
     )
 }
 

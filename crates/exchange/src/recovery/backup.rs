@@ -75,7 +75,9 @@ impl Tail {
             (checkpoint_in(&log.image)?.map_or(Epoch(0), |at| at.epoch().next()), None);
         for command in log.commands() {
             match command {
-                Command::Record { epoch, head } => newest = Some((*epoch, Digest(*head))),
+                Command::Record { epoch, head } | Command::RecordQuoted { epoch, head, .. } => {
+                    newest = Some((*epoch, Digest(*head)))
+                }
                 Command::TakeBack { epochs, .. } => {
                     for epoch in epochs {
                         let head = SignedEpoch::from_bytes(epoch)?.head.head;

@@ -13,8 +13,9 @@ use futures_util::stream::FuturesUnordered;
 use tickproof_core::Epoch;
 use tickproof_feed::wire::endpoint;
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use crate::agreement::Agreed;
 use crate::clock::Clock;
 use crate::command::Command;
 use crate::consensus::Term;
@@ -33,6 +34,10 @@ const HEAR_EVERY: Duration = Duration::from_secs(5);
 
 /// The least time between two heads in the log.
 const RECORD_GAP: Duration = Duration::from_millis(2);
+
+/// How long a head waits for another member's quotes, if those of its first majority differ or are lacking. An epoch without
+/// quotes costs every relay several times the bytes.
+const QUOTES_TIME: Duration = Duration::from_millis(20);
 
 pub(crate) const HEARING: &str =
     "asking the witnesses for their newest heads, as after every start from cold";
@@ -155,6 +160,7 @@ async fn start_from_cold<T>(
 /// Commits each head that a majority builds and most witnesses have marked, upon which the nodes sign it.
 async fn record_heads(node: &Recovery, term: Term) -> Result<()> {
     let (mut proposed, mut outcomes) = (node.ledger.lock().recorded, FuturesUnordered::new());
+    let mut quotes_due = None;
     loop {
         // A new timeline voids the heads that were built before it.
         let is_halted;
@@ -163,9 +169,14 @@ async fn record_heads(node: &Recovery, term: Term) -> Result<()> {
             (ledger.is_halted(), ledger.recorded.taken_back_at)
         };
         let (marked, end) = (node.marks.changed(), node.marks.end(proposed.taken_back_at));
-        if !is_halted && let Some(agreed) = node.agreement.agreed(proposed, end) {
-            proposed = agreed;
-            let command = Command::Record { epoch: Epoch(agreed.end.0 - 1), head: agreed.head.0 };
+        let agreed = node.agreement.agreed(proposed, end).filter(|_| !is_halted);
+        quotes_due = (agreed.as_ref().filter(|it| it.awaits_quotes))
+            .map(|_| quotes_due.unwrap_or(Instant::now() + QUOTES_TIME))
+            .filter(|due| Instant::now() < *due);
+        if let Some(Agreed { recorded, quotes, .. }) = agreed.filter(|_| quotes_due.is_none()) {
+            proposed = recorded;
+            let command =
+                Command::RecordQuoted { epoch: Epoch(recorded.end.0 - 1), head: recorded.head.0, quotes };
             outcomes.push(node.consensus.propose(term, command).await);
             sleep(RECORD_GAP).await;
         }
@@ -173,6 +184,7 @@ async fn record_heads(node: &Recovery, term: Term) -> Result<()> {
             Some(outcome) = outcomes.next() => drop(outcome.context("the lead was lost")?),
             () = node.agreement.changed() => {}
             () = marked => {}
+            () = sleep_until(quotes_due.unwrap_or(Instant::now())), if quotes_due.is_some() => {}
         }
     }
 }

@@ -159,3 +159,42 @@ fn a_voter_and_a_learner_that_build_the_same_wrong_head_are_no_majority() {
     });
     cluster.finish(rows);
 }
+
+/// Waits until an epoch that has not begun yet is signed with quotes.
+fn wait_for_quotes(cluster: &Cluster) {
+    let from = cluster.judge.lock().heads.len() as u64 + 5;
+    eventually("quotes are signed", || cluster.judge.lock().quoted.range(from..).next().map(drop));
+}
+
+#[test]
+fn a_node_that_derives_other_quotes_or_movers_signs_none_while_the_others_do() {
+    let cluster = Cluster::start(3);
+    let rows = cluster.stream("a").during(|| {
+        for (faulty, damages_movers) in cluster.roles::<3>().into_iter().zip([false, true]) {
+            *cluster.machines[&faulty].misquotes.lock() = Some(damages_movers);
+            wait_for_quotes(&cluster);
+            *cluster.machines[&faulty].misquotes.lock() = None;
+            wait_for_quotes(&cluster);
+        }
+    });
+    cluster.finish(rows);
+}
+
+#[test]
+#[ignore = "long"]
+fn two_nodes_whose_quotes_differ_sign_heads_without_them_until_the_third_decides() {
+    let mut cluster = Cluster::start(3);
+    let [faulty, _, absent] = cluster.roles();
+    wait_for_quotes(&cluster);
+    cluster.kill(&[absent]);
+    *cluster.machines[&faulty].misquotes.lock() = Some(true);
+    let mut stream = cluster.stream("a");
+    // Each of its epochs is built after the fault has begun.
+    stream.publish(1);
+    let from = cluster.judge.lock().trades[&1].0;
+    (0..4).for_each(|_| _ = stream.publish(1));
+    assert_eq!(cluster.judge.lock().quoted.range(from..).next(), None);
+    cluster.restart(absent);
+    wait_for_quotes(&cluster);
+    cluster.finish(5);
+}

@@ -44,6 +44,8 @@ pub struct Judge {
     lost: BTreeMap<u64, SignedHead>,
     /// By the signature of their head.
     attestations: BTreeMap<[u8; 64], Arc<Attestation>>,
+    /// The epochs that any member has signed quotes for.
+    pub quoted: BTreeSet<u64>,
     broken: Vec<String>,
 }
 
@@ -82,6 +84,7 @@ impl Judge {
         {
             self.broken.push(format!("the quotes of epoch {epoch} were signed two ways"));
         }
+        self.quoted.extend(latest.attestation.as_ref().map(|_| epoch.0));
         if let Some((_, kept)) = self.wanted.as_mut().filter(|(wanted, _)| *wanted == epoch.0) {
             *kept = Some(Arc::new(view.clone()));
         }

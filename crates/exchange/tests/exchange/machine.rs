@@ -16,7 +16,7 @@ use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
 use tickproof_core::{Epoch, Seq};
 use tickproof_exchange::{Host, RealHost};
-use tickproof_forest::Batch;
+use tickproof_forest::{Batch, Draft};
 use tickproof_publisher::link::{Socket, connect_tcp};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf, split};
 use tokio::time::{Instant, Sleep, sleep, sleep_until};
@@ -156,6 +156,8 @@ pub struct Machine {
     cached_only: Mutex<Vec<(File, Range<u64>)>>,
     /// From this epoch on, it builds other heads than a sound machine does.
     pub miscomputes_from: Mutex<Option<Epoch>>,
+    /// If it derives wrong quotes beside right heads, whether the fault is in the movers.
+    pub misquotes: Mutex<Option<bool>>,
     /// What each sync takes, and the building of each epoch, beyond the usual.
     pub sync_delay: Mutex<Duration>,
     pub build_delay: Mutex<Duration>,
@@ -182,6 +184,7 @@ impl Machine {
             bad_sector: Mutex::default(),
             cached_only: Mutex::default(),
             miscomputes_from: Mutex::default(),
+            misquotes: Mutex::default(),
             sync_delay: Mutex::default(),
             build_delay: Mutex::default(),
             on_write,
@@ -253,6 +256,10 @@ impl Host for Machine {
         if self.miscomputes_from.lock().is_some_and(|from| from <= epoch) {
             *trades = Batch::new(Seq(1));
         }
+    }
+
+    fn after_building(&self, draft: &mut Draft) {
+        self.misquotes.lock().into_iter().for_each(|damages_movers| draft.misquote(damages_movers));
     }
 
     fn wall_ns(&self) -> u64 {

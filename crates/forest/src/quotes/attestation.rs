@@ -50,6 +50,11 @@ impl Attestation {
         })
     }
 
+    /// Its statement with both the salt and the movers, and its stint.
+    pub(super) fn said(&self) -> (&Statement, &Stint) {
+        (&self.statement, &self.stint)
+    }
+
     /// Whether it signs just these. After a rollback two histories share an epoch and a key.
     pub(super) fn is_of(&self, statement: &Statement, stint: &Stint, root: &Short) -> bool {
         (&self.statement, &self.stint, &self.root) == (statement, stint, root)

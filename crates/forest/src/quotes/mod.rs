@@ -12,6 +12,7 @@
 //!
 //! [`LONGEST_HORIZON`]: tickproof_core::proof::quote::LONGEST_HORIZON
 
+mod agreed;
 mod attestation;
 mod movers;
 mod sheet;
@@ -25,8 +26,9 @@ use std::sync::Arc;
 
 use tickproof_core::proof::quote::{Quote, Salt};
 use tickproof_core::proof::quoted::{SignedStatement, Statement};
-use tickproof_core::{Feed, SignedHead, Signer, Stint};
+use tickproof_core::{Feed, Head, SignedHead, Signer, Stint};
 
+pub(crate) use self::agreed::Permit;
 pub use self::attestation::Attestation;
 use self::sheet::Sheet;
 pub(crate) use self::sheet::{Basis, Unsalted};
@@ -100,17 +102,22 @@ impl Quotes {
 }
 
 impl Unsalted {
-    fn salted(&self, head: &SignedHead, threads: Threads) -> (SaltedTree, Statement) {
-        let salt = Salt::of(&head.signature);
-        let statement = Statement {
-            epoch: head.head.epoch,
-            serial: head.head.serial,
+    /// What is said of them under `head`, but for the salt.
+    fn statement(&self, head: &Head) -> Statement {
+        Statement {
+            epoch: head.epoch,
+            serial: head.serial,
             stint: [self.stint.first(), self.stint.resumed()],
             amended_at: self.sheet.logs.edge,
-            standing: head.head.standing,
-            salt: Some(salt),
+            standing: head.standing,
+            salt: None,
             movers: Some(self.movers.clone()),
-        };
+        }
+    }
+
+    fn salted(&self, head: &SignedHead, threads: Threads) -> (SaltedTree, Statement) {
+        let salt = Salt::of(&head.signature);
+        let statement = Statement { salt: Some(salt), ..self.statement(&head.head) };
         (SaltedTree::new(&salt, &self.digests, threads), statement)
     }
 
@@ -153,7 +160,7 @@ pub enum Quoting {
     Unsigned,
     /// This node has not yet followed enough epochs to derive them.
     Underived,
-    /// This node has derived others than the exchange has signed.
+    /// This node has derived others than the exchange has signed, or than its members have agreed on.
     Differing,
 }
 

@@ -173,6 +173,7 @@ impl Basis {
 }
 
 /// All of an edge's quotes that does not depend on the salt.
+#[derive(Clone)]
 pub(crate) struct Unsalted {
     pub(super) sheet: Arc<Sheet>,
     /// By slot.
