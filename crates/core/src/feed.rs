@@ -5,7 +5,7 @@ use std::{fmt, str::FromStr};
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{Encoded, Put};
-use crate::{Digest, Epoch, PublicKey, Sites, Tag, secret};
+use crate::{Access, Digest, Epoch, PublicKey, Sites, Tag, secret};
 
 /// The version of the feed file, and of how signed strings start. Each head states its own [`crate::Format`].
 pub const FORMAT_VERSION: u8 = 1;
@@ -82,6 +82,9 @@ pub struct FeedFile {
     /// The regions, companies and weights of `relays`.
     #[serde(default, skip_serializing_if = "Sites::is_empty")]
     pub sites: Sites,
+    /// If that list closes the feed, who may read it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub closed: Option<Access>,
 }
 
 /// The root key's, over a list of relays.
@@ -116,6 +119,7 @@ impl FeedFile {
             list_signature: None,
             plain_list_signature: None,
             sites: Sites::default(),
+            closed: None,
         }
     }
 }

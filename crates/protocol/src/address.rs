@@ -48,6 +48,14 @@ impl Address {
     }
 }
 
+/// What names the relay at a listed address: its `host:port`, or the whole URL if that has a path or no port. A relay that
+/// offers subscribers TLS serves the feed in the clear on the same port.
+pub fn endpoint(address: &str) -> &str {
+    let Some((_, rest)) = address.split_once("://") else { return address };
+    let rest = rest.strip_suffix('/').unwrap_or(rest);
+    if rest.parse::<Address>().is_ok() && address.parse::<Address>().is_ok() { rest } else { address }
+}
+
 /// The path may hold a token.
 impl fmt::Debug for Address {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

@@ -16,9 +16,10 @@ mod relay_list;
 mod reply;
 mod request;
 mod revision;
+mod show;
 mod tag;
 
-pub use address::{Address, AddressError};
+pub use address::{Address, AddressError, endpoint};
 pub use backoff::Backoff;
 pub use bucket::{Allowance, TokenBucket};
 pub use cookie::{COOKIE_LIFE, Cookie, CookieKey};
@@ -33,6 +34,7 @@ pub use request::{
     Entry, FeedPrefix, Holes, Intent, MAX_REQUEST_BYTES, Offer, Request, Want, WantExtensions,
 };
 pub use revision::{MAX_COUNTER, Revision};
+pub use show::{Challenge, MAX_TOKEN_BYTES, Show};
 pub use tag::Tag;
 
 /// A subscriber's first bytes on a stream and in each datagram. They end in the protocol's version.

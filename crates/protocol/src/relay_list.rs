@@ -3,10 +3,12 @@
 use std::num::NonZeroU32;
 
 use tickproof_core::codec::{Encoded, Malformed, Put, Reader};
-use tickproof_core::{Feed, FeedFile, Label, ListSignature, Rejection, RootKey, Site, Sites, Tag};
+use tickproof_core::{Access, Feed, FeedFile, Label, ListSignature, Rejection, RootKey, Site, Sites, Tag};
 
 /// Added to the count of a list that has sites. A program that cannot read those takes it for too many relays.
 const HAS_SITES: u64 = 4096;
+/// The same for a list that closes the feed.
+const IS_CLOSED: u64 = 8192;
 
 /// Where a feed's relays listen. It says nothing about their honesty.
 ///
@@ -19,6 +21,8 @@ pub struct RelayList {
     pub relays: Vec<String>,
     /// Their sites, if the operator has given any.
     pub sited: Option<Box<Sited>>,
+    /// Who may read the feed, if it is closed.
+    pub closed: Option<Box<Access>>,
     /// The root key's, over all the rest.
     pub signature: [u8; 64],
 }
@@ -39,11 +43,11 @@ impl RelayList {
     pub const MAX_ADDRESS_BYTES: usize = 259;
     /// The most that an encoded list takes.
     pub const MAX_BYTES: usize =
-        Self::MAX_RELAYS * (Self::MAX_ADDRESS_BYTES + 2 * Label::MAX_BYTES + 9) + 192;
+        Self::MAX_RELAYS * (Self::MAX_ADDRESS_BYTES + 2 * Label::MAX_BYTES + 9) + Access::MAX_BYTES + 192;
 
     /// Signs a list. One past the limits above will not decode.
     pub fn sign(feed: &Feed, root: &RootKey, serial: u64, relays: Vec<String>) -> Self {
-        Self { serial, relays, sited: None, signature: [0; 64] }.signed(feed, root)
+        Self { serial, relays, sited: None, closed: None, signature: [0; 64] }.signed(feed, root)
     }
 
     /// Signs a list with `sites`, unless there are none. Its plain form takes the serial before, which no other list may have.
@@ -54,7 +58,16 @@ impl RelayList {
         relays: Vec<String>,
         sites: &Sites,
     ) -> Self {
-        let plain = Self::sign(feed, root, serial.saturating_sub(1), relays);
+        let file = FeedFile { sites: sites.clone(), ..FeedFile::new(*feed, Vec::new(), relays) };
+        Self::sign_file(&file, root, serial)
+    }
+
+    /// The same for the relays and sites of `file`, and for what it says of who may read the feed.
+    pub fn sign_file(file: &FeedFile, root: &RootKey, serial: u64) -> Self {
+        let (FeedFile { feed, sites, .. }, closed) = (file, file.closed.clone().map(Box::new));
+        let (relays, before) = (file.relays.clone(), serial.saturating_sub(1));
+        let plain =
+            Self { serial: before, relays, sited: None, closed, signature: [0; 64] }.signed(feed, root);
         let sited = (!sites.is_empty()).then(|| Sited::new(&plain.relays, sites, plain.signature));
         Self { serial, sited, ..plain }.signed(feed, root)
     }
@@ -64,7 +77,7 @@ impl RelayList {
     pub fn plain(&self) -> Self {
         let Some(sited) = &self.sited else { return self.clone() };
         let (serial, signature) = (self.serial.saturating_sub(1), sited.plain_signature);
-        Self { serial, relays: self.relays.clone(), sited: None, signature }
+        Self { serial, relays: self.relays.clone(), sited: None, closed: self.closed.clone(), signature }
     }
 
     /// The site of every relay, or of none.
@@ -83,6 +96,7 @@ impl RelayList {
             serial: file.list_serial?,
             relays: file.relays.clone(),
             sited: file.plain_list_signature.map(|plain| Sited::new(&file.relays, &file.sites, plain.0)),
+            closed: file.closed.clone().map(Box::new),
             signature: file.list_signature?.0,
         })
     }
@@ -90,6 +104,7 @@ impl RelayList {
     /// Makes it the list of `file`.
     pub fn copy_into(self, file: &mut FeedFile) {
         file.sites = self.sites();
+        file.closed = self.closed.map(|access| *access);
         file.plain_list_signature = self.sited.map(|sited| ListSignature(sited.plain_signature));
         (file.relays, file.list_serial) = (self.relays, Some(self.serial));
         file.list_signature = Some(ListSignature(self.signature));
@@ -142,15 +157,19 @@ impl Sited {
 impl Encoded for RelayList {
     fn encode(&self, out: &mut Vec<u8>) {
         out.put_varint(self.serial);
-        out.put_varint(self.relays.len() as u64 + self.sited.as_ref().map_or(0, |_| HAS_SITES));
+        let flags =
+            self.sited.as_ref().map_or(0, |_| HAS_SITES) + self.closed.as_ref().map_or(0, |_| IS_CLOSED);
+        out.put_varint(self.relays.len() as u64 + flags);
         self.relays.iter().for_each(|relay| out.put_blob(relay.as_bytes()));
         self.sited.as_ref().inspect(|sited| sited.encode(out));
+        self.closed.as_ref().inspect(|access| access.encode(out));
         out.extend_from_slice(&self.signature);
     }
 
     fn decode(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
         let (serial, count) = (reader.varint()?, reader.varint()?);
-        let (has_sites, count) = (count & HAS_SITES != 0, count & !HAS_SITES);
+        let (has_sites, is_closed) = (count & HAS_SITES != 0, count & IS_CLOSED != 0);
+        let count = count & !(HAS_SITES | IS_CLOSED);
         if count > Self::MAX_RELAYS as u64 {
             return Err(Malformed("too many relays"));
         }
@@ -160,7 +179,8 @@ impl Encoded for RelayList {
         };
         let relays = (0..count).map(address).collect::<Result<_, _>>()?;
         let sited = has_sites.then(|| Sited::decode(reader, count)).transpose()?;
-        Ok(Self { serial, relays, sited, signature: reader.array()? })
+        let closed = is_closed.then(|| Access::decode(reader).map(Box::new)).transpose()?;
+        Ok(Self { serial, relays, sited, closed, signature: reader.array()? })
     }
 }
 
@@ -197,7 +217,15 @@ pub(crate) mod tests {
         let root = RootKey::new(&[7; 32]);
         let (feed, relays) = (feed(&root), vec!["a.example:7101".into(), "b.example:7101".into()]);
         let list = RelayList::sign_with_sites(&feed, &root, 3, relays, &in_region("b.example:7101", "east"));
-        for list in [list.plain(), list] {
+        let mut file = FeedFile::new(feed, Vec::new(), Vec::new());
+        list.clone().copy_into(&mut file);
+        file.closed =
+            Some(Access { members_key: root.public(), issuers: [("a".into(), root.public())].into() });
+        let closed = RelayList::sign_file(&file, &root, 5);
+        closed.clone().copy_into(&mut file);
+        assert_eq!(RelayList::of_file(&file.to_string().parse().unwrap()).as_ref(), Some(&closed));
+        assert_eq!(closed.plain().closed.as_deref(), file.closed.as_ref());
+        for list in [list.plain(), list, closed.plain(), closed] {
             let bytes = list.to_bytes();
             assert_eq!((RelayList::from_bytes(&bytes).as_ref(), list.verify(&feed)), (Ok(&list), Ok(())));
             assert!(list.verify(&Feed { id: Digest([2; 32]), ..feed }).is_err());

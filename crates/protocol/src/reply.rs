@@ -1,6 +1,6 @@
 //! From a relay to a subscriber.
 
-use crate::{Cookie, Extensions, Plain, RelayList, extensions};
+use crate::{Challenge, Cookie, Extensions, Plain, RelayList, extensions};
 use tickproof_core::codec::{Encoded, Malformed, Put, Reader};
 use tickproof_core::evidence::{MAX_FRAME_BYTES, put_frame};
 use tickproof_core::{Epoch, Refusal};
@@ -77,7 +77,10 @@ extensions! {
     /// A subscriber of 0.5.0 cannot read these, so a relay sends each only to one whose [`Want`](crate::Want) has shown that it
     /// can, by an extension or by its revision.
     #[derive(Clone, Debug, PartialEq, Eq)]
-    pub struct ReplyExtensions in Plain {}
+    pub struct ReplyExtensions in Plain {
+        /// The feed is closed, and the relay asks for a token.
+        2 challenge: Challenge,
+    }
 }
 
 /// What a relay says of itself to a subscriber that may come to it. None of it is proven.
@@ -89,7 +92,7 @@ pub struct Pong {
     pub end: Epoch,
     /// The serial of its list of relays, or 0.
     pub list_serial: u64,
-    /// By datagram, the cookie for a later Want with the same tag.
+    /// By datagram, the cookie for a later Want with the same tag. On a closed feed, also one for a [`Show`](crate::Show).
     pub cookie: Option<Cookie>,
 }
 
@@ -196,6 +199,7 @@ mod tests {
                 serial: 2,
                 relays: vec!["a:1".into()],
                 sited: None,
+                closed: None,
                 signature: [1; 64],
             })),
             Reply::Large(300),

@@ -4,7 +4,7 @@ use tickproof_core::codec::{Encoded, Malformed, Put, Reader};
 use tickproof_core::query::MAX_QUERY_BYTES;
 use tickproof_core::{Cursor, Epoch, Feed, Nonce};
 
-use crate::{Cookie, Extensions, PREAMBLE, Plain, Revision, Tag, extensions};
+use crate::{Cookie, Extensions, PREAMBLE, Plain, Revision, Show, Tag, extensions};
 
 /// The longest frame from a subscriber, which holds the longest query with room to spare.
 pub const MAX_REQUEST_BYTES: usize = 2 * MAX_QUERY_BYTES;
@@ -38,6 +38,8 @@ pub enum Request<'a> {
     Drop(u32),
     /// Asks for a [`Pong`](crate::Pong) with this number. It needs no lease, and opens none.
     Ping(u16),
+    /// Shows a token, to a relay of a closed feed.
+    Show(Show<'a>),
 }
 
 /// What a subscriber wants of a relay. By datagram it lists all of the lease's queries. On a stream it adds to them.
@@ -162,7 +164,7 @@ impl<'a> Request<'a> {
     pub fn is_retry(&self) -> bool {
         match self {
             Self::Want(want) => want.counter == 1 || want.needs > Epoch(0),
-            Self::Echo(_) | Self::Bye => false,
+            Self::Echo(_) | Self::Bye | Self::Show(_) => false,
             Self::Drop(_) | Self::Ping(_) => true,
         }
     }
@@ -219,6 +221,7 @@ impl<'a> Request<'a> {
                 let id = reader.varint32()?;
                 u16::try_from(id.wrapping_sub(FIRST_PING)).map_or(Self::Drop(id), Self::Ping)
             }
+            4 => Self::Show(Show::decode(reader)?),
             _ => return Err(Malformed("unknown request")),
         };
         if reader.rest().iter().all(|byte| *byte == 0) {
@@ -239,6 +242,10 @@ impl<'a> Request<'a> {
             Self::Drop(id) => {
                 out.push(3);
                 out.put_varint((*id).into());
+            }
+            Self::Show(show) => {
+                out.push(4);
+                show.encode(out);
             }
             Self::Ping(number) => Self::Drop(FIRST_PING + u32::from(*number)).encode(out),
         }

@@ -23,6 +23,8 @@ impl Revision {
     pub const SOURCES: Self = Self(3);
     /// Adds updates by quotes and movers.
     pub const QUOTES: Self = Self(4);
+    /// Reads a challenge, and a list of relays that closes the feed. That came in the same release.
+    pub const TOKENS: Self = Self::QUOTES;
     /// That of this release.
     pub const NEWEST: Self = Self::QUOTES;
 

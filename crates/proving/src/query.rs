@@ -1,6 +1,7 @@
 //! One subscriber's query at a relay.
 
 use tickproof_core::proof::plan::Plan;
+use tickproof_core::proof::schedule::Schedule;
 use tickproof_core::{Cursor, Epoch};
 use tickproof_delivery::relay::{Place, User};
 use tickproof_forest::{PAGE_EPOCHS, Quiet, Stream, View};
@@ -119,6 +120,14 @@ impl Place for OpenQuery {
     #[inline]
     fn due(&self) -> Epoch {
         self.stream.due().max(self.not_before).max(self.quiet.0)
+    }
+
+    fn schedule(&self) -> Schedule {
+        self.stream.plan().schedule(self.stream.cursor().first)
+    }
+
+    fn repeats(&self) -> bool {
+        !self.is_fixed
     }
 
     fn most_heap_bytes(&self) -> usize {

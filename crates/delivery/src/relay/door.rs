@@ -10,6 +10,7 @@ use tickproof_protocol::{
 
 use super::lease::{ByDatagram, Lease, Route, Wait};
 use super::limits::User;
+use super::passes::ask_for_token;
 use super::queues::Queue;
 use super::standing::outdated;
 use super::tuning::BUSY_WAIT;
@@ -60,6 +61,12 @@ impl<S: Source> Relay<S> {
         let Ok((tag, request)) = Request::split_datagram(&datagram) else { return 0 };
         let want = match Request::decode(request) {
             Ok(Request::Want(want)) => want,
+            Ok(Request::Show(show)) => {
+                let Err(declined) = self.read_datagram_show(tag, path.remote, &show, now) else { return 0 };
+                self.stats.refused += 1;
+                self.put_refusal(tag, &declined, datagram.len());
+                return self.send_to_stranger(&path, datagram.len(), wire, now);
+            }
             Ok(_) => return 0,
             Err(cause) => {
                 self.stats.refused += 1;
@@ -73,6 +80,11 @@ impl<S: Source> Relay<S> {
         }
         let age = want.cookie.and_then(|cookie| self.cookies.age(cookie, path.remote, tag, since));
         let age = age.filter(|age| *age < COOKIE_LIFE);
+        // A lease that moves to another address needs its token again, since a listener knows its tag.
+        let Ok(shown) = age.map_or(Ok(None), |_| self.shown_by(tag, path.remote)) else {
+            self.put_reply(tag, &ask_for_token(&want, self.cookies.issue(path.remote, tag, now)));
+            return self.send_to_stranger(&path, datagram.len(), wire, now);
+        };
         // A standby's cookie has been kept, and so shows no round trip.
         let round_trip = age.filter(|age| *age < SECOND);
         let open = slot.filter(|slot| self.leases[*slot as usize].is_open);
@@ -107,6 +119,7 @@ impl<S: Source> Relay<S> {
         self.packets.clear();
         match outcome {
             Ok(Some(slot)) => {
+                shown.into_iter().for_each(|shown| self.take_pass(slot, shown, now));
                 self.read_datagram_want(slot, path, &want, now);
                 // Silence would send it on to other relays, where it would take more leases.
                 let queue = self.leases[slot as usize].filing.queue(self.queues.end());
@@ -159,6 +172,7 @@ impl<S: Source> Relay<S> {
 
     pub(super) fn refuse_lease(&mut self, slot: u32, Declined(refusal, reason): &Declined) {
         self.stats.refused += 1;
+        self.note_refusal(slot, reason);
         self.dismiss(slot, &Reply::Refused { id: None, refusal: *refusal, reason });
     }
 

@@ -25,6 +25,10 @@ pub(super) struct Served<T> {
     pub is_waiting: bool,
     /// Where its last update started, and when that left.
     pub sent: (Epoch, Nanos),
+    /// On a closed feed, the edge up to which its results have been counted.
+    pub counted: Epoch,
+    /// See [`is_check`](super::rights::is_check).
+    pub is_check: bool,
     pub stream: T,
 }
 

@@ -13,6 +13,7 @@ use super::lease::Route;
 use super::marks::Marks;
 use super::queries::Served;
 use super::queues::{Filing, Queue};
+use super::rights::is_check;
 use super::{Asker, Declined, Held, Path, Place, Relay, Source, StreamId};
 use crate::relay::tuning::{NONCES, TRIAL};
 use crate::tuning::{MARGIN, RENEWAL};
@@ -41,7 +42,7 @@ impl<S: Source> Relay<S> {
             (Request::Want(want), Some(slot)) if self.is_new(slot, &want) => {
                 self.read_datagram_want(slot, path, &want, now)
             }
-            (Request::Want(_), None) => self.queue_stranger(path, bytes, now),
+            (Request::Want(_), None) | (Request::Show(_), _) => self.queue_stranger(path, bytes, now),
             (Request::Echo(number), Some(slot)) => self.read_echo(slot, number, now),
             (Request::Ping(number), _) => self.read_datagram_ping(path, tag, number, now),
             (Request::Bye, Some(slot)) => {
@@ -187,6 +188,8 @@ impl<S: Source> Relay<S> {
         {
             *rest = &rest[length..];
             match Request::decode(frame).map_err(unreadable)? {
+                Request::Want(want) if !self.may_read(slot, &want, now) => {}
+                Request::Show(show) => self.read_stream_show(slot, &show, now)?,
                 Request::Want(want) => {
                     self.end_standby(slot);
                     if self.leases[slot as usize].is_open || self.admit_stream(slot, &want, now) {
@@ -275,14 +278,21 @@ impl<S: Source> Relay<S> {
         }
         lease.take_job(slot, index).inspect(|job| self.source.cancel(*job));
         lease.resends = true;
-        let query = &mut lease.queries[index];
+        self.count_query(slot, index, false);
+        let query = &mut self.leases[slot as usize].queries[index];
         self.source.rewind(&mut query.stream, theirs)?;
         query.due = query.stream.due();
-        Ok(())
+        query.count_from_here();
+        let query = &self.leases[slot as usize].queries[index];
+        if query.is_check { Ok(()) } else { self.check_place(slot, &query.stream) }
     }
 
     pub(super) fn add_query(&mut self, slot: u32, entry: &Entry<'_>) -> Result<(), Declined> {
-        let (lease, most) = (&mut self.leases[slot as usize], self.limits.queries_per_subscriber);
+        let is_check = is_check(entry);
+        if !is_check {
+            self.check_number(slot, 1)?;
+        }
+        let (lease, most) = (&self.leases[slot as usize], self.limits.queries_per_subscriber);
         if lease.queries.len() >= most {
             return Err(Declined(
                 Refusal::OverLimit,
@@ -296,6 +306,9 @@ impl<S: Source> Relay<S> {
         take(by_text)?;
         let opened = self.source.open(lease.user, entry, lease.revision);
         let opened = opened.and_then(|stream| {
+            if !is_check {
+                self.check_place(slot, &stream)?;
+            }
             let weight = by_text.max((1 + stream.most_heap_bytes() / HEAP_BYTES_PER_WEIGHT) as u16);
             if weight > by_text {
                 take(weight - by_text)?;
@@ -306,6 +319,7 @@ impl<S: Source> Relay<S> {
             self.census.give_back(lease.user, Held { queries: by_text.into(), ..Held::default() });
         })?;
         let (id, due, sent) = (entry.id, stream.due(), (Epoch::MAX, -NEVER));
+        let lease = &mut self.leases[slot as usize];
         lease.queries.push(Served {
             id,
             weight,
@@ -314,15 +328,19 @@ impl<S: Source> Relay<S> {
             job: None,
             is_waiting: false,
             sent,
+            counted: Epoch(0),
+            is_check,
             stream,
         });
         lease.weight += u32::from(weight);
+        self.count_new_query(slot);
         Ok(())
     }
 
     pub(super) fn drop_query(&mut self, slot: u32, id: u32) {
+        let Some(index) = self.leases[slot as usize].queries.find(id) else { return };
+        self.count_query(slot, index, true);
         let lease = &mut self.leases[slot as usize];
-        let Some(index) = lease.queries.find(id) else { return };
         lease.take_job(slot, index).inspect(|job| self.source.cancel(*job));
         let queries = lease.queries.remove(index).weight.into();
         lease.weight -= queries;
@@ -332,6 +350,7 @@ impl<S: Source> Relay<S> {
     pub(super) fn refuse_query(&mut self, slot: u32, id: u32, Declined(refusal, reason): &Declined) {
         self.drop_query(slot, id);
         self.stats.refused += 1;
+        self.note_refusal(slot, reason);
         let reason = &reason[..reason.floor_char_boundary(MAX_REASON_BYTES)];
         self.tell(slot, &Reply::Refused { id: Some(id), refusal: *refusal, reason });
     }

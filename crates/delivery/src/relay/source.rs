@@ -3,6 +3,7 @@
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
+use tickproof_core::proof::schedule::Schedule;
 use tickproof_core::{Cursor, Epoch, Nonce, Refusal, Standing};
 use tickproof_protocol::{Entry, RelayList, Revision};
 
@@ -91,6 +92,12 @@ pub trait Place {
 
     /// There is more to prove once the source has this epoch.
     fn due(&self) -> Epoch;
+
+    /// Where its windows start and end.
+    fn schedule(&self) -> Schedule;
+
+    /// Whether it has more than one result.
+    fn repeats(&self) -> bool;
 
     /// About the most memory that it will point to.
     fn most_heap_bytes(&self) -> usize;

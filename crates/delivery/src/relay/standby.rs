@@ -85,7 +85,8 @@ impl<S: Source> Relay<S> {
         }
         while let Some((stream, number)) = self.standbys.streams.pop() {
             let Some(&slot) = self.by_stream.get(&stream) else { continue };
-            let (pong, mut frame) = (Reply::Pong(self.pong(number, now)), Vec::new());
+            let cookie = self.stream_cookie(slot, now).filter(|_| number > 0);
+            let (pong, mut frame) = (Reply::Pong(Pong { cookie, ..self.pong(number, now) }), Vec::new());
             let lease = &mut self.leases[slot as usize];
             let is_next = matches!(lease.filing.queue(self.queues.end()), Some(Queue::Repairs | Queue::Live));
             match &mut lease.route {

@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tickproof_core::Digest;
 use tickproof_protocol::Address;
+pub use tickproof_protocol::endpoint;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout, timeout_at};
@@ -51,14 +52,6 @@ impl CallError {
     pub fn is_hang_up(&self) -> bool {
         matches!(self, Self::Io(error) if matches!(error.kind(), io::ErrorKind::UnexpectedEof | io::ErrorKind::ConnectionReset))
     }
-}
-
-/// What names the relay at a listed address: its `host:port`, or the whole URL if that has a path or no port. A relay that
-/// offers subscribers TLS serves the feed, which is public and signed, in the clear on the same port.
-pub fn endpoint(address: &str) -> &str {
-    let Some((_, rest)) = address.split_once("://") else { return address };
-    let rest = rest.strip_suffix('/').unwrap_or(rest);
-    if rest.parse::<Address>().is_ok() && address.parse::<Address>().is_ok() { rest } else { address }
 }
 
 /// Opens a link or a connection for calls, says hello as `node` of `feed`, and shows any credentials.

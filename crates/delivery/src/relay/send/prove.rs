@@ -13,6 +13,9 @@ impl<S: Source> Relay<S> {
     /// Adds a bundle of the quick queries that are due, and returns how many others are.
     #[inline]
     pub(super) fn prove(&mut self, due: &Due, now: Nanos) -> usize {
+        if self.leases[due.slot as usize].is_rationed && self.is_over_ration(due.slot) {
+            return 0;
+        }
         let (lease, end) = (&mut self.leases[due.slot as usize], self.queues.end());
         let (mut quick, mut slow) = (0, 0);
         for query in lease.queries.iter_mut() {
