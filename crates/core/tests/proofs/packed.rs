@@ -134,6 +134,35 @@ fn a_list_s_leaving_edges_and_a_board_of_prices_take_about_half() {
     }
 }
 
+/// They open the same spans, in shapes that differ with their steps, their phases and the lengths of their lists.
+#[test]
+fn a_leaving_edge_is_the_same_whoever_has_had_its_spans_before() {
+    let mut queries = Vec::new();
+    for (columns, names) in
+        ["open", "volume", "low"].into_iter().flat_map(|it| [(it, ""), (it, ", 'S2', 'S3'")])
+    {
+        let from = format!("FROM trades WHERE symbol IN ('S0', 'S1'{names}) GROUP BY symbol");
+        let windows = ["25s EVERY 1s", "21s EVERY 4s", "25s EVERY 9s"];
+        queries.extend(windows.map(|window| format!("SELECT symbol, {columns} {from} WINDOW {window}")));
+    }
+    let crowd = Vec::from_iter(queries.iter().flat_map(|query| [259, 266, 291].map(|first| (query, first))));
+    let [mut forwards, backwards] = [crowd.clone(), crowd.into_iter().rev().collect()].map(|crowd| {
+        let world = walks(4, 520);
+        let edges = |(query, first): (&String, u64)| {
+            let (mut client, mut frames) = (subscribe(&world, query, first), Vec::new());
+            while let head @ ..520 = client.subscription.due().0 {
+                frames.push(client.peek(&world.views[head as usize]).unwrap());
+                client.catch_up(head);
+            }
+            client.assert_exact();
+            frames
+        };
+        Vec::from_iter(crowd.into_iter().map(edges))
+    });
+    forwards.reverse();
+    assert!(forwards == backwards);
+}
+
 /// A few changes leave the unpacked proof as it was, and those are taken.
 #[test]
 #[ignore = "long"]

@@ -12,7 +12,7 @@ use tickproof_core::Digest;
 use tickproof_core::proof::table::Columns;
 
 use super::table::Table;
-use crate::prove::CostlyBundles;
+use crate::prove::{CostlyBundles, Openings};
 
 /// Memory for pieces: some hundreds for a few thousand symbols.
 const MAX_PIECE_BYTES: usize = 16 << 20;
@@ -40,6 +40,7 @@ pub(crate) struct Memo {
     pub packed: Newest<Arc<[PieceKey]>, Arc<[u8]>>,
     pub tables: Newest<Digest, Table>,
     pub bundles: CostlyBundles,
+    pub openings: Openings,
 }
 
 impl Default for Memo {
@@ -49,6 +50,7 @@ impl Default for Memo {
             packed: Newest::new(MAX_PIECE_BYTES / 2),
             tables: Newest::new(MAX_TABLE_BYTES),
             bundles: CostlyBundles::default(),
+            openings: Openings::default(),
         }
     }
 }

@@ -53,14 +53,16 @@ impl Prover {
         });
         fetch_steps(view, &due);
         self.quoting.fetch(view, &quoted);
-        let records = cut
-            .iter()
-            .copied()
-            .flat_map(|(Stream { plan, schedule, known, held, .. }, horizon)| {
-                let leads = Pass::entering(plan, *schedule, *known, end).lead(2 * PAGE_EPOCHS) > 0;
-                held.records(horizon, !leads)
-            })
-            .take(MAX_RECORDS);
+        let (openings, mut spans) = (&view.memo.openings, SmallVec::<[_; MAX_RECORDS]>::new());
+        for (stream @ Stream { plan, schedule, known, held, .. }, horizon) in cut {
+            let Some(pass) = Pass::leaving(plan, *schedule, *known, end) else { continue };
+            let (is_packed, descends) = (stream.packs() && plan.uses_bars, pass.lead(2 * PAGE_EPOCHS) == 0);
+            let own = held.cut(horizon).map(|span| (span, is_packed.then(|| span.key(&pass)), descends));
+            spans.extend(own.take(MAX_RECORDS - spans.len()));
+        }
+        spans.iter().filter_map(|(_, key, _)| *key).for_each(|key| openings.fetch_slot(key));
+        spans.retain(|(_, key, _)| !key.is_some_and(|key| openings.fetch(key)));
+        let records = spans.iter().flat_map(|(span, _, descends)| span.records(*descends)).take(MAX_RECORDS);
         self.coming.extend(records.filter_map(|(page, lane)| Some((view.archive.loaded_page(page)?, lane))));
         self.coming.iter().for_each(|(file, lane)| file.fetch_lane(*lane));
         self.coming.drain(..).for_each(|(file, lane)| file.fetch_record(lane));

@@ -117,7 +117,7 @@ impl Prover {
         let Some(leaving) = Pass::leaving(plan, schedule, from, to) else { return Ok(()) };
         walk.pass = leaving;
         let horizons = schedule.horizon(from)..schedule.horizon(to);
-        Held::default().split(&mut walk, &lanes, schedule.first, horizons, &mut self.pending)
+        Held::default().split(&mut walk, &lanes, schedule.first, horizons, &mut self.splitting)
     }
 }
 

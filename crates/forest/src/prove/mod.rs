@@ -11,6 +11,7 @@ mod lanes;
 mod logs;
 mod market;
 mod once;
+mod openings;
 mod packed;
 mod passed;
 mod quiet;
@@ -34,6 +35,7 @@ pub use bundle::{Packed, Packing};
 pub use cut::Room;
 pub(crate) use flat::Flat;
 pub(crate) use once::CostlyBundles;
+pub(crate) use openings::{Openings, Print};
 pub use quiet::Quiet;
 pub(crate) use steps::Steps;
 pub use stream::{Estimate, Stream, StreamKey};
@@ -71,7 +73,7 @@ pub struct Prover {
     places: Vec<u32>,
     wanted: Vec<Wanted>,
     siblings: Siblings,
-    pending: Vec<held::Pending>,
+    splitting: held::Scratch,
     coming: Vec<ahead::Coming>,
     /// Holds what is read from disk.
     buffer: Vec<u8>,
@@ -329,7 +331,7 @@ impl Prover {
                     (walk.pass, walk.lane_bytes, has_split) = (leaving, usize::MAX, true);
                     walk.packs = packs;
                     let horizons = own.horizon(from)..own.horizon(leaves_to);
-                    held.split(&mut walk, lanes, own.first, horizons, &mut self.pending)?;
+                    held.split(&mut walk, lanes, own.first, horizons, &mut self.splitting)?;
                 }
                 walk.check_size().map(|()| opened)
             };

@@ -67,7 +67,7 @@ impl Layout {
 }
 
 /// Puts the parts of a `packed` form in the place of the bytes from `start` on, if they are fewer and a verifier takes them.
-pub(super) fn replace_if_shorter(out: &mut Vec<u8>, start: usize, packed: &[&[u8]]) {
+fn replace_if_shorter(out: &mut Vec<u8>, start: usize, packed: &[&[u8]]) {
     let (plain, bytes) = (out.len() - start, packed.iter().map(|part| part.len()).sum());
     if bytes < plain && plain <= most_unpacked(bytes) {
         out.truncate(start);

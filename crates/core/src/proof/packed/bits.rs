@@ -2,6 +2,8 @@
 
 use crate::codec::Malformed;
 
+const LEFT_OVER: Malformed = Malformed("bytes left over");
+
 /// How long the numbers of one kind have lately been.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Model {
@@ -203,11 +205,16 @@ impl<'a> BitReader<'a> {
         }
     }
 
-    /// Also fails if anything is left but zeros in the last byte.
-    pub fn finish(&self, unpacked: usize) -> Result<(), Malformed> {
+    /// Also passes the rest of a byte, which must be zeros. Says whether more bytes follow.
+    pub fn next_run(&mut self, unpacked: usize) -> Result<bool, Malformed> {
         self.check(unpacked)?;
-        let is_done = self.at.div_ceil(8) == self.bytes.len() && self.peek() == 0;
-        if is_done { Ok(()) } else { Err(Malformed("bytes left over")) }
+        let rest = self.few_bits((self.at.next_multiple_of(8) - self.at) as u32);
+        if rest == 0 { Ok(self.at < 8 * self.bytes.len()) } else { Err(LEFT_OVER) }
+    }
+
+    /// The same, but fails if any do.
+    pub fn finish(&mut self, unpacked: usize) -> Result<(), Malformed> {
+        if self.next_run(unpacked)? { Err(LEFT_OVER) } else { Ok(()) }
     }
 }
 

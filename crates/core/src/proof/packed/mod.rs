@@ -55,10 +55,14 @@ pub(crate) fn unpack_tables(proof: &[u8]) -> Result<Cow<'_, [u8]>, Malformed> {
     Ok(out.into())
 }
 
-/// The usual form of a leaving edge.
+/// The usual form of a leaving edge. Its runs are packed apart, so that a relay can give one to many subscribers.
 pub(crate) fn unpack_edge(edge: &[u8]) -> Result<Cow<'_, [u8]>, Malformed> {
     let Some(bytes) = edge.strip_prefix(&[PACKED_EDGE]) else { return Ok(edge.into()) };
     let (mut bits, mut out) = (BitReader::new(bytes, most_unpacked(edge.len())), Vec::new());
-    spans::unpack(&mut bits, &mut out)?;
-    bits.finish(out.len()).map(|()| out.into())
+    loop {
+        spans::unpack(&mut bits, &mut out)?;
+        if !bits.next_run(out.len())? {
+            return Ok(out.into());
+        }
+    }
 }

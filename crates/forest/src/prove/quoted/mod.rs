@@ -104,7 +104,7 @@ impl Prover {
             Walk::new(view, leaving, &mut self.quoting.tail, &mut self.buffer, self.waiter.as_ref());
         (walk.full_at, walk.packs) = (self.room.update_bytes, true);
         let horizons = schedule.horizon(*known)..schedule.horizon(to);
-        let split = held.split(&mut walk, lanes, schedule.first, horizons, &mut self.pending);
+        let split = held.split(&mut walk, lanes, schedule.first, horizons, &mut self.splitting);
         split.inspect_err(|_| *held = Held::default()).is_ok()
     }
 }

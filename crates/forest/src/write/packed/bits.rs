@@ -15,6 +15,12 @@ impl BitWriter {
         Self { bytes: Vec::with_capacity(bytes), ..Self::default() }
     }
 
+    /// One that writes in the memory of these `bytes`.
+    pub fn reusing(mut bytes: Vec<u8>) -> Self {
+        bytes.clear();
+        Self { bytes, ..Self::default() }
+    }
+
     /// Writes `bytes` as they are.
     pub fn copy(&mut self, bytes: &[u8]) {
         let (words, rest) = bytes.as_chunks();

@@ -8,7 +8,7 @@ mod tables;
 
 use tickproof_core::codec::Malformed;
 
-pub(crate) use self::spans::pack_edge;
+pub(crate) use self::spans::{Beneath, Opening};
 pub(crate) use self::tables::{pack_hop, pack_tiles};
 
 const TOO_WIDE: Malformed = Malformed("a number is too wide");

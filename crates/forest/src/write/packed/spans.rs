@@ -2,28 +2,75 @@
 
 use std::ops::Range;
 
-use tickproof_core::Tag;
-use tickproof_core::codec::{Malformed, Reader};
+use tickproof_core::codec::{Encoded, Malformed, Reader};
 use tickproof_core::proof::bars::COLUMNS;
 use tickproof_core::proof::node::{EpochLabel, Node, PAGE_EPOCHS, SHORT_LADDERS, SpanLabel};
 use tickproof_core::proof::packed::bits::Coder;
 use tickproof_core::proof::packed::spans::{Label, Numbers, Page, Shown, Spans, ladder_bytes};
-use tickproof_core::proof::pass::Pass;
+use tickproof_core::proof::pass::{Pass, Use};
+use tickproof_core::{Digest, Tag};
 
 use super::TOO_WIDE;
 use super::bits::BitWriter;
+use crate::prove::Print;
 
-/// Packs what `pass` has written of the children of the `held` spans.
-pub fn pack_edge(plain: &[u8], pass: &Pass<'_>, held: &[Range<u64>]) -> Result<Vec<u8>, Malformed> {
-    let mut bits = BitWriter::with_room(plain.len());
-    let mut packing =
-        Packing { spans: Spans::start(&mut bits, pass.columns), bits, pass, reader: Reader::new(plain) };
-    for epochs in held {
+/// The child of one held span, packed as a run of its own.
+#[derive(Default)]
+pub struct Opening {
+    pub bytes: Vec<u8>,
+    /// What the usual form takes.
+    pub plain_bytes: usize,
+    /// Those that it shows, in pre-order.
+    pub spans: Vec<Beneath>,
+}
+
+/// A span beneath a held one.
+#[derive(Clone)]
+pub struct Beneath {
+    pub shown: Shown,
+    /// Its place in its parent's split.
+    pub within: Range<u64>,
+    /// Whether that ends where its next sibling starts.
+    pub is_left: bool,
+    /// Of those that follow it in the list, how many lie beneath it.
+    pub beneath: u32,
+    /// Unless only its digest is shown, these are from its label. It starts where its place does.
+    pub height: u8,
+    pub end: u64,
+    /// Its child's, if it is closed.
+    pub print: Print,
+}
+
+impl Beneath {
+    #[inline]
+    pub fn epochs(&self) -> Range<u64> {
+        self.within.start..self.end
+    }
+
+    /// What a leaving edge with no filter shows of it. That is known for certain only if its label was shown.
+    #[inline]
+    pub fn shown_by(&self, pass: &Pass<'_>) -> Shown {
+        match pass.reaches(&self.within) {
+            false => Shown::Digest,
+            true if pass.span_use(&self.epochs()) == Use::Prune => Shown::Opened,
+            true => Shown::Closed,
+        }
+    }
+}
+
+impl Opening {
+    /// Becomes what `pass` has written of the child of the held span over `epochs`.
+    pub fn pack(&mut self, plain: &[u8], pass: &Pass<'_>, epochs: &Range<u64>) -> Result<(), Malformed> {
+        let mut bits = BitWriter::reusing(std::mem::take(&mut self.bytes));
+        let (spans, reader) = (Spans::start(&mut bits, pass.columns), Reader::new(plain));
+        self.spans.clear();
+        let mut packing = Packing { spans, bits, pass, reader, shown: &mut self.spans };
         packing.spans.next(&mut packing.bits, true);
         packing.child(epochs)?;
+        packing.spans.next(&mut packing.bits, false);
+        (self.bytes, self.plain_bytes) = (packing.bits.finish(), plain.len());
+        packing.reader.finish()
     }
-    packing.spans.next(&mut packing.bits, false);
-    packing.reader.finish().map(|()| packing.bits.finish())
 }
 
 struct Packing<'a> {
@@ -31,6 +78,7 @@ struct Packing<'a> {
     bits: BitWriter,
     pass: &'a Pass<'a>,
     reader: Reader<'a>,
+    shown: &'a mut Vec<Beneath>,
 }
 
 impl Packing<'_> {
@@ -45,19 +93,29 @@ impl Packing<'_> {
         let at = EpochLabel::read(node.label)?;
         self.spans.child(&mut self.bits, Some((ladders, at / PAGE_EPOCHS)));
         self.bits.copy(digests);
-        Ok(self.span(&(epochs.start..at))? & self.span(&(at..epochs.end))?)
+        Ok(self.span(epochs.start..at, true)? & self.span(at..epochs.end, false)?)
     }
 
-    /// Packs a span that lies within `epochs`, and says whether that shows its label.
-    fn span(&mut self, epochs: &Range<u64>) -> Result<bool, Malformed> {
-        if !self.pass.reaches(epochs) {
+    /// Packs a span that lies `within` some epochs, and says whether that shows its label.
+    fn span(&mut self, within: Range<u64>, is_left: bool) -> Result<bool, Malformed> {
+        let (index, end, print) = (self.shown.len(), within.end, Print::default());
+        let mut span = Beneath { shown: Shown::Digest, within, is_left, beneath: 0, height: 0, end, print };
+        if !self.pass.reaches(&span.within) {
             self.spans.shown(&mut self.bits, Shown::Digest);
+            self.shown.push(span);
             return self.copy(32).map(|()| false);
         }
         let label = SpanLabel::read(Node::read(&mut self.reader)?.label)?;
-        let opens = self.pass.opens(self.pass.span_use(&label.epochs), label.summary)?;
-        self.spans.shown(&mut self.bits, if opens { Shown::Opened } else { Shown::Closed });
-        let is_implied = if opens { self.child(&label.epochs)? } else { self.copy(32).map(|()| false)? };
+        (span.height, span.end) = (label.height, label.epochs.end);
+        let shown = self.spans.shown(&mut self.bits, span.shown_by(self.pass));
+        self.shown.push(Beneath { shown, ..span });
+        let is_implied = if shown == Shown::Opened {
+            self.child(&label.epochs)?
+        } else {
+            self.shown[index].print = Print::of(&Digest::decode(&mut self.reader.clone())?);
+            self.copy(32).map(|()| false)?
+        };
+        self.shown[index].beneath = (self.shown.len() - index - 1) as u32;
         if !is_implied {
             let label = read_label(&label)?;
             if self.spans.label(&mut self.bits, &label) != label {
