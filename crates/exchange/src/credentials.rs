@@ -53,7 +53,11 @@ impl Operator {
     /// Shows new credentials to every node that feeds relays, which then refuses those that they replace.
     pub async fn announce_credentials(&self, credentials: &Credentials) -> Result<()> {
         let members = self.members().values().map(|member| member.feed.clone());
-        let nodes = BTreeSet::from_iter(members.chain(self.feed_file()?.upstreams));
+        let file = self.feed_file()?;
+        // On a closed feed, replaced credentials must not get trades from a witness either.
+        let own = if file.closed.is_some() { self.own_relays()? } else { BTreeSet::new() };
+        let own = own.into_iter().filter(|relay| relay != credentials.address());
+        let nodes = BTreeSet::from_iter(members.chain(file.upstreams).chain(own));
         let show = async |node: &String| {
             if let Err(error) = show_credentials(self.feed(), node, credentials).await {
                 tracing::warn!("{node} takes any earlier credentials until it is shown newer ones: {error}");

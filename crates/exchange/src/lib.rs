@@ -6,6 +6,7 @@
 //! what a crash leaves at each step. [`init`] starts a feed, [`Node`] runs one
 //! member, and [`Operator`] looks after a running exchange.
 
+mod access;
 mod addresses;
 mod admin;
 mod agreement;

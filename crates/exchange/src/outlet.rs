@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use tickproof_core::{Digest, Epoch, Nonce};
-use tickproof_feed::{Credentials, Limits, Server};
+use tickproof_feed::{Credentials, Limits, Server, Visitor};
 use tickproof_forest::View;
 use tokio::sync::{mpsc, watch};
 
@@ -18,6 +18,8 @@ pub(crate) const WAITING_ROOTS: usize = 256;
 
 pub(crate) struct Outlet {
     pub(crate) server: Server,
+    /// Fetches history back from relays.
+    pub(crate) visitor: Visitor,
     /// The upstreams that are relays of the operator's, and whether there are no others.
     own_upstreams: (Vec<String>, bool),
     serving: AtomicBool,
@@ -35,10 +37,13 @@ impl Outlet {
         let credentials = Credentials::of_member(&file.addresses.feed, &file.vault_key.0);
         let (limits, on_root) =
             (Limits { slots, bytes_per_s, connections, ..usual }, move |root| _ = roots.try_send(root));
+        let visitor = Visitor { feed: *file.feed(), credentials: credentials.clone() };
         let server = Server::start(&file.feed, &file.data_dir, limits, credentials, on_root)?;
+        let others = file.members.iter().filter(|(id, _)| **id != file.id);
+        server.learn_list(others.map(|(_, member)| member.feed.clone()).collect());
         let (serving, view, held, signed) = Default::default();
         let own_upstreams = (file.own_upstreams(), file.own_upstreams() == file.feed.upstreams);
-        Ok((Self { server, own_upstreams, serving, view, held, signed }, roots_in))
+        Ok((Self { server, visitor, own_upstreams, serving, view, held, signed }, roots_in))
     }
 
     /// Tells the feed its members' addresses. The upstreams must come out as in the relays' feed file, since both sides

@@ -18,7 +18,9 @@ use crate::node::Node;
 use crate::pace::now;
 use crate::wire::credentials::Credentials;
 use crate::wire::web::{self, Socket};
-use crate::wire::{self, CallError, MAX_EPOCH_BYTES, Reply, Report, Request, invalid, unpack};
+use crate::wire::{
+    self, CallError, Hello, MAX_EPOCH_BYTES, Refusal, Reply, Report, Request, invalid, unpack,
+};
 
 /// The longest checkpoint or file: a page of the longest epochs.
 pub const MAX_DATA_BYTES: usize = PAGE_EPOCHS as usize * MAX_EPOCH_BYTES;
@@ -166,6 +168,18 @@ impl Source {
         Some(report.depth)
     }
 
+    /// Gives it this node's relay list, and takes its own, so that both hold the newer. Says whether it has answered.
+    pub async fn swap_lists(&self, node: &Node) -> bool {
+        let request = node.roster.signed().map_or(Request::Report, |list| Request::Relays((*list).clone()));
+        let Ok(answer) = self.talk(node, async move |socket| report(socket, &request).await).await else {
+            return false;
+        };
+        if answer.relays.is_some_and(|list| node.roster.offer(list).is_err()) {
+            node.meters.lies.add(1);
+        }
+        true
+    }
+
     /// Holds a conversation on a connection that is then kept for the next. One that fails shuns the source.
     pub async fn talk<T>(
         &self,
@@ -192,7 +206,8 @@ impl Source {
         let address = self.address();
         let direct = async { node.connect(&address, false).await.map(Socket::Left) };
         if self.spare {
-            web::either_way(direct, web::connect(&address, &node.feed)).await
+            let credentials = node.credentials.as_ref().filter(|_| node.roster.is_closed());
+            web::either_way(direct, web::connect(&address, &node.feed, credentials)).await
         } else {
             direct.await
         }
@@ -247,12 +262,24 @@ pub(crate) async fn ask_as_stranger(
     let direct = async {
         ask(&mut Socket::Left(wire::connect(address, (feed.id, 0), false, None).await?), request).await
     };
-    web::either_way(direct, async { ask(&mut web::connect(address, feed).await?, request).await }).await
+    web::either_way(direct, async { ask(&mut web::connect(address, feed, None).await?, request).await }).await
 }
 
 /// Asks the exchange node or relay at `address` about itself. Nothing in the answer is checked.
 pub async fn inspect(feed: &Feed, address: &str) -> Result<Report, CallError> {
     into_report(ask_as_stranger(feed, address, &Request::Report).await?)
+}
+
+/// Whether the node at `address` says that it is of a release which a closed feed would cut off.
+pub async fn is_too_old_to_close(feed: &Feed, address: &str) -> Result<bool, CallError> {
+    let mut socket = wire::connect_with(address, Hello::new(feed.id, 0, false).knowing(true), None).await?;
+    // A request that it left unread would reset the connection, which can lose the refusal.
+    let first = timeout(Duration::from_secs(1), wire::read_reply(&mut socket, wire::MAX_REQUEST_BYTES)).await;
+    match first {
+        Ok(Err(CallError::Refused(Refusal::Version))) => Ok(true),
+        Ok(Err(error)) => Err(error),
+        _ => report(&mut Socket::Left(socket), &Request::Report).await.map(|_| false),
+    }
 }
 
 /// Hands a signed list to the node at `address`, and returns its report from after that.

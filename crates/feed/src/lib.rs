@@ -27,7 +27,9 @@ mod visit;
 pub mod wire;
 
 pub use archive::{ArchiveFile, inspect_archive};
-pub use caller::{MAX_DATA_BYTES, decode, inspect, offer_relays, read_epochs, show_credentials};
+pub use caller::{
+    MAX_DATA_BYTES, decode, inspect, is_too_old_to_close, offer_relays, read_epochs, show_credentials,
+};
 pub use fill::{Filler, Prospect};
 pub use follow::{Config, Event, Follower, StartError};
 pub use limits::Limits;
@@ -35,6 +37,6 @@ pub use nonces::{Busy, Proofs};
 pub use roster::{RELAYS_FILE, listed_relays, stored_relays};
 pub use serve::Arrival;
 pub use server::Server;
-pub use visit::Visit;
+pub use visit::{Visit, Visitor};
 pub use wire::credentials::{Credentials, CredentialsError, Holder, Revocation};
 pub use wire::{CallError, Fork, PREFIX, Report};

@@ -160,7 +160,8 @@ impl Node {
     }
 
     pub async fn connect(&self, address: &str, link: bool) -> Result<TcpStream, CallError> {
-        wire::connect(address, (self.feed.id, self.id), link, self.credentials.as_ref()).await
+        let hello = wire::Hello::new(self.feed.id, self.id, link).knowing(self.roster.is_closed());
+        wire::connect_with(address, hello, self.credentials.as_ref()).await
     }
 
     pub fn newest(&self) -> Option<KeyedHead> {

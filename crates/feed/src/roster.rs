@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use tickproof_core::codec::Encoded;
-use tickproof_core::{Feed, FeedFile, Rejection};
+use tickproof_core::{Feed, FeedFile, PublicKey, Rejection};
 use tickproof_disk::{Readers, RealDisk, replace};
 use tickproof_protocol::RelayList;
 use tokio::sync::watch;
@@ -74,6 +74,15 @@ impl Roster {
 
     pub fn serial(&self) -> u64 {
         self.signed.borrow().as_ref().map_or(0, |list| list.serial)
+    }
+
+    /// If the feed is closed, the key of the exchange's members.
+    pub fn members_key(&self) -> Option<PublicKey> {
+        Some(self.signed.borrow().as_ref()?.closed.as_ref()?.members_key)
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.members_key().is_some()
     }
 
     /// The relays, as they are listed.

@@ -6,6 +6,7 @@ use std::net::{SocketAddr, TcpListener};
 use std::path::Path;
 use std::sync::Arc;
 
+use futures_util::future::join_all;
 use tickproof_core::{Epoch, FeedFile, Head, MS, Nanos, Nonce, Signer};
 use tickproof_forest::{Body, PAGE_EPOCHS, SignedBody, View};
 use tickproof_ops::{Background, Registry, gauge};
@@ -25,6 +26,8 @@ use crate::wire::{Keepers, Parcel, SignedLineup, Stored};
 const ROOT_GAP: Nanos = 5 * MS;
 /// How often an exchange node looks for roots that an election lost.
 const ROOT_CHECK: Nanos = 100 * MS;
+/// How often a member that has just started asks the others for the list of relays.
+const LIST_CHECK: Nanos = 500 * MS;
 /// A smaller body is rebuilt in less time than it takes to sign and check, so it waits for its head.
 const AHEAD_BYTES: usize = 4 << 10;
 
@@ -143,6 +146,20 @@ impl Server {
         let [members, relays] = [(members, false), (relays, true)]
             .map(|(addresses, spare)| addresses.into_iter().map(move |address| Source::new(address, spare)));
         Filler::start(self.node.clone(), self.history.handle(), members.chain(relays).collect(), || {})
+    }
+
+    /// Asks these other members for their list of relays, until one has answered. A member with a new disk so learns that the
+    /// feed is closed before it has caught up.
+    pub fn learn_list(&self, members: Vec<String>) {
+        let (node, sources) =
+            (self.node.clone(), Vec::from_iter(members.into_iter().map(|it| Source::new(it, false))));
+        self.history.handle().spawn(async move {
+            while !sources.is_empty()
+                && !join_all(sources.iter().map(|source| source.swap_lists(&node))).await.contains(&true)
+            {
+                sleep_until(now() + LIST_CHECK).await;
+            }
+        });
     }
 
     /// The machines that feed the listed relays, in the feed file's order.

@@ -10,7 +10,7 @@ use tickproof_forest::FileId;
 use tokio::time::{sleep, timeout};
 
 use crate::caller::{MAX_DATA_BYTES, ask, report};
-use crate::wire::credentials::{Holder, Revocation};
+use crate::wire::credentials::{Credentials, Holder, Revocation};
 use crate::wire::web::{self, Socket};
 use crate::wire::{self, CallError, Holdings, Knowledge, Lack, Reply, Report, Request, SignedLineup, Stored};
 
@@ -28,15 +28,44 @@ pub struct Visit {
     pub report: Report,
 }
 
+/// Makes the visits that fetch history, for which a closed feed needs the members' credentials.
+#[derive(Clone)]
+pub struct Visitor {
+    /// The feed.
+    pub feed: Feed,
+    /// [Those](Credentials::of_member) of a member.
+    pub credentials: Credentials,
+}
+
+impl Visitor {
+    /// Like [`Visit::start`].
+    pub async fn visit(&self, address: &str) -> Result<Visit, CallError> {
+        let visit = Visit::start(&self.feed, address).await?;
+        match visit.report.relays.as_ref().is_some_and(|list| list.closed.is_some()) {
+            true => Visit::start_with(&self.feed, address, Some(&self.credentials)).await,
+            false => Ok(visit),
+        }
+    }
+}
+
 impl Visit {
     /// Calls the relay that is listed as `address`.
     pub async fn start(feed: &Feed, address: &str) -> Result<Self, CallError> {
+        Self::start_with(feed, address, None).await
+    }
+
+    async fn start_with(
+        feed: &Feed,
+        address: &str,
+        credentials: Option<&Credentials>,
+    ) -> Result<Self, CallError> {
         let greet = |mut socket: Socket| async move {
             Ok(Self { report: report(&mut socket, &Request::Report).await?, socket })
         };
-        let direct =
-            async { greet(Socket::Left(wire::connect(address, (feed.id, 0), false, None).await?)).await };
-        web::either_way(direct, async { greet(web::connect(address, feed).await?).await }).await
+        let direct = async {
+            greet(Socket::Left(wire::connect(address, (feed.id, 0), false, credentials).await?)).await
+        };
+        web::either_way(direct, async { greet(web::connect(address, feed, credentials).await?).await }).await
     }
 
     /// Hands it these revocations, and gives its own.

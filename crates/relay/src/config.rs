@@ -47,6 +47,8 @@ pub struct Config {
     pub certificate: Option<Arc<Certificate>>,
     /// Refuses subscribers who do not use TLS, which leaves out datagrams too.
     pub tls_only: bool,
+    /// On a closed feed, where each holder's usage is written, if not to `usage.jsonl` in `dir`.
+    pub usage: Option<PathBuf>,
     /// Makes each live thread lie. Only tests set it.
     pub tamper: Option<Arc<dyn Fn() -> Box<dyn Tamper> + Send + Sync>>,
     /// What subscribers may use.
@@ -121,6 +123,7 @@ impl Config {
             raw: None,
             certificate: None,
             tls_only: false,
+            usage: None,
             tamper: None,
             limits: Limits::default(),
         }

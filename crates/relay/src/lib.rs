@@ -19,6 +19,7 @@ mod priority;
 mod prover;
 mod relay;
 mod shared;
+mod tokens;
 mod upkeep;
 pub mod websocket;
 mod worker;

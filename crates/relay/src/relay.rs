@@ -149,6 +149,7 @@ impl Drop for Relay {
                 panic!("a thread of the relay panicked");
             }
         }
+        self.shared.tokens.write_usage(&self.shared.config, true);
     }
 }
 

@@ -15,6 +15,7 @@ use crate::files::Files;
 use crate::health::Health;
 use crate::heaviest::Heaviest;
 use crate::mailbox::{Mail, Mailbox};
+use crate::tokens::Tokens;
 
 /// A worker that has been behind for this long serves nobody. Under any load, each lease has a turn within a second or two.
 const STUCK: Duration = Duration::from_secs(10);
@@ -25,6 +26,7 @@ pub(crate) struct Shared {
     pub debts: Arc<Debts>,
     pub files: Files,
     pub backlog: Backlog,
+    pub tokens: Tokens,
     /// By worker.
     pub mailboxes: Vec<Arc<Mailbox>>,
     /// By worker.
@@ -61,6 +63,7 @@ impl Shared {
             debts: Arc::default(),
             files: Files::new(config.limits.files),
             backlog: Backlog::default(),
+            tokens: Tokens::default(),
             reports: mailboxes.iter().map(|_| Mutex::default()).collect(),
             mailboxes,
             heaviest: Mutex::default(),

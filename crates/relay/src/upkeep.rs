@@ -20,6 +20,7 @@ pub(crate) fn run(shared: &Shared, follower: &Follower, asked: &Receiver<()>) {
     loop {
         look(shared, follower);
         size_cache(shared);
+        shared.tokens.write_usage(&shared.config, false);
         shared.heaviest.lock().review(Instant::now());
         if asked.recv_timeout(LOOK_EVERY) == Err(RecvTimeoutError::Disconnected) {
             return;

@@ -51,7 +51,8 @@ async fn take(
     }
     let mut silent = None;
     for relay in relays {
-        let Ok(answer) = loss::packed_file(&node.feed, relay, id, &node.relays.forgone()).await else {
+        let Ok(answer) = loss::packed_file(&node.outlet.visitor, relay, id, &node.relays.forgone()).await
+        else {
             silent = Some(relay.clone());
             continue;
         };

@@ -7,7 +7,7 @@ use std::str::FromStr;
 use bytes::Bytes;
 use rangemap::RangeSet;
 use tickproof_core::{Epoch, Feed};
-use tickproof_feed::{CallError, Visit};
+use tickproof_feed::{CallError, Visitor};
 use tickproof_forest::{FileId, PAGE_EPOCHS};
 
 use crate::file_set::FileSet;
@@ -83,15 +83,15 @@ pub(crate) fn accepted_files(accepted: &[Epochs]) -> FileSet {
 /// A relay's file, still packed, unless it denies having that. It never denies one that its disk has failed to read, and that
 /// counts as a denial only if the file is `forgone`.
 pub(crate) async fn packed_file(
-    feed: &Feed,
+    visitor: &Visitor,
     relay: &str,
     id: FileId,
     forgone: &FileSet,
 ) -> Result<Option<Bytes>, CallError> {
-    let mut visit = Visit::start(feed, relay).await?;
+    let mut visit = visitor.visit(relay).await?;
     match visit.packed_file(id).await {
         Err(error) if forgone.contains(id) => {
-            let (holdings, _) = visit.holdings(feed, relay, id.page + 1).await?;
+            let (holdings, _) = visit.holdings(&visitor.feed, relay, id.page + 1).await?;
             FileSet::of_runs(&holdings.lacked).contains(id).then_some(None).ok_or(error)
         }
         answer => answer,

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use tickproof_core::codec::Encoded;
 use tickproof_core::{Epoch, Head, Keyring, Relation, Timeline};
 use tickproof_feed::wire::Signed;
-use tickproof_feed::{MAX_DATA_BYTES, Visit, decode};
+use tickproof_feed::{MAX_DATA_BYTES, decode};
 use tickproof_forest::{Checkpoint, PAGE_EPOCHS, SignedEpoch, View};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
@@ -40,7 +40,7 @@ pub(crate) fn is_of_later_timeline(own: &View, head: &Head) -> bool {
 pub(crate) async fn fetch(node: &Recovery, own: &Arc<View>, relay: &str, shown: &Head) -> Result<NewestPage> {
     let (feed, signed, base) = (node.feed, own.latest().map(|latest| latest.head), own.clone());
     let limit = FETCH_TIME + SYMBOL_TIME * shown.lanes;
-    let checkpoint = async { Visit::start(&feed, relay).await?.packed_checkpoint().await };
+    let checkpoint = async { node.outlet.visitor.visit(relay).await?.packed_checkpoint().await };
     let packed = timeout(limit, checkpoint).await.context(LATE)??;
     let (mut view, checkpoint, mut keyring) = in_turn(node, move || {
         let checkpoint: Option<Checkpoint> =
@@ -53,7 +53,7 @@ pub(crate) async fn fetch(node: &Recovery, own: &Arc<View>, relay: &str, shown: 
     // Histories may part before their stints do.
     let joint = signed.map(|own| own.head.epoch).filter(|own| *own < view.end()).unwrap_or(view.end());
     let joint = joint..joint.next().min(view.end());
-    let mut visit = timeout(FETCH_TIME, Visit::start(&feed, relay)).await.context(LATE)??;
+    let mut visit = timeout(FETCH_TIME, node.outlet.visitor.visit(relay)).await.context(LATE)??;
     let (joint, packed) =
         (visit.packed_epochs(joint, limit).await?, visit.packed_epochs(rest_of_page, limit).await?);
     drop(visit);

@@ -110,7 +110,7 @@ impl Operator {
             without: options.without.iter().map(|address| endpoint(address).into()).collect(),
             new_witnesses: options.witnesses.clone(),
             accept_loss: options.accept_loss.clone(),
-            salvage: Salvage::new(*self.feed(), self.dir().join(SALVAGE_DIR), options.salvage_bytes),
+            salvage: Salvage::new(self.visitor(), self.dir().join(SALVAGE_DIR), options.salvage_bytes),
             signing_at: None,
             proposed: BTreeMap::new(),
         };

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, stream};
+use tickproof_feed::MAX_DATA_BYTES;
 use tickproof_feed::wire::{unpack, unpacking};
-use tickproof_feed::{MAX_DATA_BYTES, Visit};
 use tickproof_forest::{FileId, ForestError, View};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
@@ -104,12 +104,14 @@ async fn has_none(node: &Recovery, relay: &str, view: &Arc<View>, files: &[FileI
     let files = Vec::from_iter(files.iter().copied().filter(|id| !known.contains(*id)));
     let (mut files, mut checking_until) = (&files[..], None);
     loop {
-        let denied = Visit::start(&node.feed, relay).await?.denied(files).await?;
+        let denied = node.outlet.visitor.visit(relay).await?.denied(files).await?;
         let Some((&id, later)) = files[denied..].split_first() else { return Ok(true) };
         if Instant::now() > *checking_until.get_or_insert(Instant::now() + FETCH_TIME) {
             return Ok(false);
         }
-        if let Some(packed) = loss::packed_file(&node.feed, relay, id, &node.relays.forgone()).await? {
+        if let Some(packed) =
+            loss::packed_file(&node.outlet.visitor, relay, id, &node.relays.forgone()).await?
+        {
             let view = view.clone();
             let check = move || {
                 view.archive().vet(&view, id, unpacking(&packed)?)?;

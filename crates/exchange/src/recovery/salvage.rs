@@ -18,7 +18,7 @@ use ring::digest::{SHA256, digest};
 use tickproof_core::codec::Encoded;
 use tickproof_core::{Amendment, Epoch, Feed, Keyring, Trade};
 use tickproof_disk::{Readers, RealDisk};
-use tickproof_feed::Visit;
+use tickproof_feed::Visitor;
 use tickproof_feed::wire::{Signed, unpacking};
 use tickproof_forest::{FileId, Kind, PAGE_EPOCHS, SignedEpoch};
 use tokio::task::spawn_blocking;
@@ -57,6 +57,7 @@ struct Account {
 
 pub(crate) struct Salvage {
     feed: Feed,
+    visitor: Visitor,
     dir: PathBuf,
     most_bytes: u64,
     accounts: BTreeMap<String, Account>,
@@ -68,9 +69,10 @@ pub(crate) struct Salvage {
 }
 
 impl Salvage {
-    pub(crate) fn new(feed: Feed, dir: PathBuf, most_bytes: u64) -> Self {
+    pub(crate) fn new(visitor: Visitor, dir: PathBuf, most_bytes: u64) -> Self {
         Self {
-            feed,
+            feed: visitor.feed,
+            visitor,
             dir,
             most_bytes,
             accounts: BTreeMap::new(),
@@ -129,14 +131,14 @@ impl Salvage {
                 account.bytes <= self.most_bytes,
                 "it has more than one relay may send; raise --salvage-gib"
             );
-            let settled = match loss::packed_file(&feed, relay, id, forgone).await? {
+            let settled = match loss::packed_file(&self.visitor, relay, id, forgone).await? {
                 Some(packed) => {
                     let open = move || SignedEpoch::in_trades_file(&feed, unpacking(&packed).ok()?).ok();
                     account.bytes +=
                         self.keep(relay, id.page, &spawn_blocking(open).await?.unwrap_or_default())?;
                     1
                 }
-                None => 1 + Visit::start(&feed, relay).await?.denied(later).await?,
+                None => 1 + self.visitor.visit(relay).await?.denied(later).await?,
             };
             rest[..settled].iter().for_each(|id| account.settled.insert(*id));
             rest = &rest[settled..];
@@ -146,7 +148,7 @@ impl Salvage {
 
     /// A relay that stopped within a page has that page's epochs, and no file of them.
     async fn copy_open_page(&self, relay: &str, wanted: &[FileId]) -> Result<()> {
-        let mut visit = Visit::start(&self.feed, relay).await?;
+        let mut visit = self.visitor.visit(relay).await?;
         let page = visit.report.newest.map(|(_, newest)| newest.head.epoch.0 / PAGE_EPOCHS);
         let Some(page) = page.filter(|page| wanted.iter().any(|id| id.page == *page)) else { return Ok(()) };
         let packed = visit

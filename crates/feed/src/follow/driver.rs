@@ -160,7 +160,7 @@ impl Driver {
             Output::List(from, serial) => {
                 if serial != context.node.roster.serial() && now() >= self.swap_at[from] {
                     self.swap_at[from] = now() + SECOND;
-                    self.history.spawn(errands::swap_lists(context, from));
+                    self.history.spawn(async move { context.sources[from].swap_lists(&context.node).await });
                 }
             }
         }

@@ -13,7 +13,7 @@ use tokio::time::timeout;
 use super::context::{Context, Done};
 use super::motion;
 use super::rebuild::{Job, Jump, Refused};
-use crate::caller::{MAX_DATA_BYTES, Source, decode, read_epochs, report};
+use crate::caller::{MAX_DATA_BYTES, Source, decode, read_epochs};
 use crate::pace::now;
 use crate::wire::{Fork, KeyedHead, Lack, Reply, Request, Signed};
 
@@ -43,16 +43,6 @@ pub(super) async fn fetch(context: Arc<Context>, from: usize, range: Range<Epoch
         context.sources[from].talk(&context.node, async move |socket| read_epochs(socket, range, take).await);
     let gave_all = matches!(timeout(FETCH_TIME, talk).await, Ok(Ok(true)));
     let _ = context.done.send(Done::Fetched(from, Err(gave_all)));
-}
-
-/// Gives an upstream this node's relay list, and takes its own, so that both hold the newer.
-pub(super) async fn swap_lists(context: Arc<Context>, with: usize) {
-    let Context { node, sources, .. } = &*context;
-    let request = node.roster.signed().map_or(Request::Report, |list| Request::Relays((*list).clone()));
-    let answer = sources[with].talk(node, async move |socket| report(socket, &request).await).await;
-    if answer.ok().and_then(|report| report.relays).is_some_and(|list| node.roster.offer(list).is_err()) {
-        node.meters.lies.add(1);
-    }
 }
 
 /// Moves the forest to the first checkpoint, of `oldest` or later, that verifies and continues from `held`.

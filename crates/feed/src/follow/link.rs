@@ -80,11 +80,18 @@ pub(super) async fn keep(
     let (mut failures, mut warn_at, mut was_itself) = (0, 0, false);
     let inbox = Inbox(index, inbox);
     loop {
-        let (dialled_at, address) = (now(), sources[index].address());
+        let (dialled_at, address, was_closed) = (now(), sources[index].address(), node.roster.is_closed());
         let outcome = carry(&node, &sources[index], &address, &inbox).await;
         sources[index].set_link(None);
         if inbox.tell(News::Closed).await.is_err() {
             return;
+        }
+        // The upstream may hold a list that closes the feed, or lack the one that names this relay.
+        if matches!(outcome, Err(CallError::Refused(Refusal::Closed | Refusal::Version))) {
+            Source::new(address.clone(), false).swap_lists(&node).await;
+        }
+        if node.roster.is_closed() && !was_closed {
+            continue;
         }
         // A site's relays may share one list. But a balancer leads elsewhere next time, and the refusal is not signed.
         let is_itself = matches!(outcome, Err(CallError::Refused(Refusal::Itself)));

@@ -257,6 +257,11 @@ impl Follower {
         self.server.set_warnings(warnings);
     }
 
+    /// The newest signed list, which an [`Event::Relays`] may have yet to tell of.
+    pub fn relays(&self) -> Option<Arc<tickproof_protocol::RelayList>> {
+        self.server.node.roster.signed()
+    }
+
     /// History files yet to fetch.
     pub fn missing_files(&self) -> usize {
         self.server.missing_files()

@@ -17,6 +17,7 @@ use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout};
 
+use super::closed::{Papers, is_public};
 use super::gate::{Caller, Gate, Share};
 use super::yielding::Yielding;
 use crate::fill::Work;
@@ -68,6 +69,7 @@ pub(super) async fn serve(
     node: &Node,
     gate: &Gate,
     caller: &Caller,
+    papers: Papers,
     mut early: impl AsyncRead + Unpin,
     socket: TcpStream,
 ) -> io::Result<()> {
@@ -94,6 +96,11 @@ pub(super) async fn serve(
         let Ok(request) = Request::decode(&frame) else {
             return call.reply(Reply::Refused(Refusal::Version)).await;
         };
+        if !is_public(&request)
+            && let Err(refusal) = gate.admit(caller, papers)
+        {
+            return call.reply(Reply::Refused(refusal)).await;
+        }
         match request {
             Request::File(id) => {
                 // Members that waited for each other would never give a file up.
@@ -109,7 +116,10 @@ pub(super) async fn serve(
             }
             Request::Epochs(range) => {
                 for epoch in (range.start.0..range.end.0).map(Epoch) {
-                    if !call.give_epoch(epoch).await? {
+                    // Each call waits for its epoch, so one long range would follow the feed after it had closed.
+                    if let Err(refusal) = gate.admit(caller, papers) {
+                        return call.reply(Reply::Refused(refusal)).await;
+                    } else if !call.give_epoch(epoch).await? {
                         break;
                     }
                 }

@@ -13,6 +13,7 @@ use tokio::runtime::Handle;
 use tokio::time::{sleep, timeout};
 
 use super::calls;
+use super::closed::Papers;
 use super::gate::{Caller, Gate};
 use super::links::Links;
 use super::room::Room;
@@ -120,31 +121,37 @@ impl Door {
             Ok(hello) => hello,
             Err(refusal) => return wire::write_frame(&mut socket, &Reply::Refused(refusal).frame()).await,
         };
-        let caller = if is_proxied {
-            // Only calls are owed to the exchange. Whoever shields a relay with a web server offers no live feed.
-            if hello.link || hello.certified {
-                return Err(invalid("only a stranger's calls are served through a web server"));
-            }
-            Caller::Proxied
-        } else if hello.certified {
+        // Only calls are owed to the exchange. Whoever shields a relay with a web server offers no live feed.
+        if is_proxied && hello.link {
+            return Err(invalid("only calls are served through a web server"));
+        }
+        let mut certificate = None;
+        if hello.certified {
             let challenge = Digest(rand::random());
             wire::write_frame(&mut socket, &Reply::Challenge(challenge).frame()).await?;
             let Request::Answer(answer) = read_request(&mut socket).await? else {
                 return Err(invalid("no answer"));
             };
-            self.gate.identify(*answer, &challenge, socket.local_addr()?)
-        } else {
-            Caller::Stranger
+            let is_answered = self.gate.is_answered(&answer, &challenge, socket.local_addr()?);
+            certificate = is_answered.then_some(answer.certificate);
+        }
+        let caller = match &certificate {
+            _ if is_proxied => Caller::Proxied,
+            Some(certificate) => self.gate.identify(certificate),
+            None => Caller::Stranger,
         };
+        let checks_tokens = hello.extensions.checks_tokens == Some(true);
+        let papers = Papers { key: certificate.map(|it| it.key), checks_tokens };
         let (_, share) = self.gate.standing(&caller);
         let task = if hello.link {
             share.requests.pass(OPENING).await;
-            self.links.open(socket.into_std()?, caller, share.clone())
+            self.links.open(socket.into_std()?, (caller, papers), share.clone())
         } else {
             let (node, gate, socket) = (self.node.clone(), self.gate.clone(), socket.into_std()?);
             let thread = if caller.own_address().is_some() { &self.own_calls } else { &self.history };
-            let serve =
-                async move { calls::serve(&node, &gate, &caller, early, TcpStream::from_std(socket)?).await };
+            let serve = async move {
+                calls::serve(&node, &gate, &caller, papers, early, TcpStream::from_std(socket)?).await
+            };
             thread.spawn(serve).abort_handle()
         };
         self.node.meters.refusals.add(share.connections.add(peer.ip(), task).into());

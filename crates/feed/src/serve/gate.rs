@@ -32,7 +32,7 @@ const REQUESTS_PER_S: usize = 400;
 const SEVERAL: usize = 8;
 
 pub(super) struct Gate {
-    node: Arc<Node>,
+    pub node: Arc<Node>,
     /// Those that hold this node's own key: an exchange's other members, or a company's relays at one site.
     kin: Arc<Share>,
     strangers: Arc<Share>,
@@ -115,16 +115,19 @@ impl Gate {
         if caller.own_address().is_some_and(is_awaited) { Handle::current() } else { self.history.clone() }
     }
 
-    /// Who made `answer` to `challenge`, on a connection to the socket address `local`.
-    pub fn identify(&self, answer: Answer, challenge: &Digest, local: SocketAddr) -> Caller {
+    /// Whether `answer` is to `challenge`, and for this node, which was reached at the socket address `local`.
+    pub fn is_answered(&self, answer: &Answer, challenge: &Digest, local: SocketAddr) -> bool {
+        let local = SocketAddr::new(local.ip().to_canonical(), local.port()).to_string();
+        let [dialled, reached] = &answer.server;
+        (Some(&**dialled) == self.node.address() || *reached == local) && answer.verify(challenge).is_ok()
+    }
+
+    /// Who holds the key of this certificate.
+    pub fn identify(&self, certificate: &Certificate) -> Caller {
         let Some(own) = self.node.credentials.as_ref().map(|own| &own.certificate) else {
             return Caller::Stranger;
         };
-        let local = SocketAddr::new(local.ip().to_canonical(), local.port()).to_string();
-        let ([dialled, reached], certificate) = (&answer.server, &answer.certificate);
-        if (*dialled != own.address && *reached != local) || answer.verify(challenge).is_err() {
-            Caller::Stranger
-        } else if certificate.key == own.key {
+        if certificate.key == own.key {
             Caller::Kin
         } else if own.holder == Holder::Operator && certificate.verify(&self.node.feed).is_ok() {
             self.certified
@@ -132,7 +135,7 @@ impl Gate {
                 .entry(certificate.address.clone())
                 .or_insert_with(|| Share::new(1, CONNECTIONS));
             self.node.issues.note(certificate);
-            Caller::Certified(answer.certificate)
+            Caller::Certified(certificate.clone())
         } else {
             Caller::Stranger
         }

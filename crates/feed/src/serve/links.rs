@@ -15,6 +15,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::AbortHandle;
 use tokio::task::coop::consume_budget;
 
+use super::closed::Papers;
 use super::gate::{Caller, Gate, Share};
 use super::stream::Stream;
 use crate::node::Node;
@@ -45,6 +46,7 @@ enum Input {
 
 struct Connection {
     caller: Caller,
+    papers: Papers,
     share: Arc<Share>,
     /// Dropping it ends the link's task.
     frames: mpsc::Sender<Queued>,
@@ -113,7 +115,12 @@ impl Links {
         self.announced.clone()
     }
 
-    pub(super) fn open(&self, socket: std::net::TcpStream, caller: Caller, share: Arc<Share>) -> AbortHandle {
+    pub(super) fn open(
+        &self,
+        socket: std::net::TcpStream,
+        caller: (Caller, Papers),
+        share: Arc<Share>,
+    ) -> AbortHandle {
         let closer = Closer(rand::random(), self.inputs.clone());
         self.live.spawn(carry(self.node.clone(), socket, caller, share, closer)).abort_handle()
     }
@@ -123,15 +130,17 @@ impl Links {
 async fn carry(
     node: Arc<Node>,
     socket: std::net::TcpStream,
-    caller: Caller,
+    (caller, papers): (Caller, Papers),
     share: Arc<Share>,
     closer: Closer,
 ) -> io::Result<()> {
     let (Closer(key, inputs), ip) = (&closer, socket.peer_addr()?.ip().to_canonical());
     let ((reader, writer), (frames, mut queued)) =
         (TcpStream::from_std(socket)?.into_split(), mpsc::channel(MAX_QUEUED_FRAMES));
-    let _ =
-        inputs.send(Input::Open(*key, Connection { caller, share: share.clone(), frames, ip, route: None }));
+    let _ = inputs.send(Input::Open(
+        *key,
+        Connection { caller, papers, share: share.clone(), frames, ip, route: None },
+    ));
     let read = async {
         let mut reader = BufReader::new(reader);
         loop {
@@ -239,6 +248,11 @@ impl Driver {
     }
 
     fn open(&mut self, key: Key, link: Connection) {
+        if let Err(refusal) = self.gate.admit(&link.caller, link.papers) {
+            self.node.meters.refusals.add(1);
+            link.frames.try_send(Queued::Frame(Reply::Refused(refusal).frame())).ok();
+            return;
+        }
         let rank = self.gate.standing(&link.caller).0;
         if matches!(link.caller, Caller::Certified(_)) && rank != Rank::Stranger {
             let older = self.links.iter().find(|(_, older)| Arc::ptr_eq(&older.share, &link.share));
@@ -258,6 +272,11 @@ impl Driver {
     /// now its due.
     fn review(&mut self) {
         for key in Vec::from_iter(self.links.keys().copied()) {
+            if let Err(refusal) = self.gate.admit(&self.links[&key].caller, self.links[&key].papers) {
+                self.write(key, Queued::Frame(Reply::Refused(refusal).frame()));
+                self.close(key);
+                continue;
+            }
             match self.gate.standing(&self.links[&key].caller) {
                 (rank, share) if Arc::ptr_eq(&share, &self.links[&key].share) => {
                     self.sender.set_rank(key, rank)

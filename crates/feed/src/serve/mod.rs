@@ -1,6 +1,7 @@
 //! The sockets and tasks that serve the feed, the same on an exchange node and on a relay.
 
 mod calls;
+mod closed;
 mod door;
 mod gate;
 mod links;

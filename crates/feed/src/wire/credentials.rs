@@ -136,6 +136,11 @@ impl Credentials {
         &self.certificate.address
     }
 
+    /// The public half of their key.
+    pub fn key(&self) -> PublicKey {
+        self.certificate.key
+    }
+
     pub(crate) fn are_for(&self, feed: &Feed) -> bool {
         self.certificate.verify(feed).is_ok() && self.certificate.key == PublicKey::of(&self.secret)
     }

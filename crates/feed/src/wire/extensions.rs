@@ -13,7 +13,10 @@ use super::codec::{Field, field};
 extensions! {
     /// What may follow a [`Hello`](super::Hello).
     #[derive(Clone, Debug, PartialEq, Eq)]
-    pub struct HelloExtensions in AsField {}
+    pub struct HelloExtensions in AsField {
+        /// The caller knows that the feed is closed, and serves nobody without a token or credentials.
+        1 checks_tokens: bool,
+    }
 }
 
 extensions! {

@@ -102,6 +102,12 @@ impl Hello {
     pub fn new(feed: Digest, node: u64, link: bool) -> Self {
         Self { feed, node, link, certified: false, extensions: HelloExtensions::default() }
     }
+
+    /// The same from a caller that may know the feed to be closed.
+    pub fn knowing(mut self, is_closed: bool) -> Self {
+        self.extensions.checks_tokens = is_closed.then_some(true);
+        self
+    }
 }
 
 /// From a server to a follower.
@@ -182,6 +188,9 @@ pub enum Refusal {
     /// A newer link has shown the same credentials.
     #[error("another relay has linked with the same credentials")]
     Replaced,
+    /// The caller has no credentials that count here.
+    #[error("the feed is closed, and only a listed relay with its newest credentials gets it")]
+    Closed,
 }
 
 /// Why a server does not give an epoch, a file or a checkpoint.
@@ -237,7 +246,7 @@ variants!(Reply: 0 Refused(refusal), 1 Challenge(challenge), 2 Welcome(welcome),
     5 Epoch(label, packed), 6 Time(time), 7 NoSlot, 8 Data(packed), 9 Lacking(lack), 10 Report(report), 11 Part(packed),
     12 Revocations(revocations), 13 Upstreams(addresses), 14 Lineup(lineup), 20 Archive(state), 22 Edge(edge),
     40 Noted, 41 Stored(stored), 43 Testimony(testimony), 50 Kept(word), 51 Holdings(holdings), 60 Vouches(vouches));
-variants!(Refusal: 0 OtherFeed, 1 Full, 2 Itself, 3 Version, 4 Replaced);
+variants!(Refusal: 0 OtherFeed, 1 Full, 2 Itself, 3 Version, 4 Replaced, 5 Closed);
 variants!(Lack: 0 Expired, 1 Missing, 2 Busy);
 fields!(ArchiveState: synced_end, has_all_that_is_left);
 fields!(Hello: feed, node, link, certified, extensions);

@@ -74,20 +74,30 @@ pub async fn connect_with(
     let connecting = timeout(CONNECT_TIME, tickproof_dial::connect(&server));
     let mut socket = connecting.await.map_err(io::Error::from)??;
     tickproof_dial::suit_far_line(&socket);
-    write_frame(&mut socket, &opening(Hello { certified: credentials.is_some(), ..hello })).await?;
+    let reached = socket.peer_addr()?.to_string();
+    greet(&mut socket, hello, credentials, [endpoint(address).into(), reached]).await.map(|()| socket)
+}
+
+/// Says hello to a `server`, as it was dialled and reached, and shows any credentials.
+pub(super) async fn greet(
+    socket: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    hello: Hello,
+    credentials: Option<&Credentials>,
+    server: [String; 2],
+) -> Result<(), CallError> {
+    write_frame(socket, &opening(Hello { certified: credentials.is_some(), ..hello })).await?;
     if let Some(credentials) = credentials {
-        let Reply::Challenge(challenge) = read_reply(&mut socket, MAX_REQUEST_BYTES).await? else {
+        let Reply::Challenge(challenge) = read_reply(socket, MAX_REQUEST_BYTES).await? else {
             return Err(invalid("no challenge").into());
         };
-        let answer =
-            credentials.answer(&challenge, [endpoint(address).into(), socket.peer_addr()?.to_string()]);
-        write_frame(&mut socket, &Request::Answer(Box::new(answer)).frame()).await?;
+        write_frame(socket, &Request::Answer(Box::new(credentials.answer(&challenge, server))).frame())
+            .await?;
     }
-    Ok(socket)
+    Ok(())
 }
 
 /// A connection's first bytes.
-pub(super) fn opening(hello: Hello) -> Vec<u8> {
+fn opening(hello: Hello) -> Vec<u8> {
     let preamble = if hello.extensions == Default::default() { PREAMBLE } else { EXTENDED_PREAMBLE };
     [&preamble[..], &Request::Hello(hello).frame()].concat()
 }

@@ -17,8 +17,9 @@ use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use tokio_rustls::rustls::{ClientConfig, DigitallySignedStruct, Error, SignatureScheme, crypto};
 use tokio_util::either::Either;
 
+use super::credentials::Credentials;
 use super::messages::Hello;
-use super::socket::{CallError, SILENCE, invalid, opening, write_frame};
+use super::socket::{CallError, SILENCE, endpoint, greet, invalid};
 
 /// The protocol in the `Upgrade` header. After the answer 101, the connection is one of the feed's from its first byte.
 pub const UPGRADE: &str = "tickproof-feed";
@@ -46,10 +47,16 @@ pub(crate) async fn either_way<T, E>(
     }
 }
 
-/// Opens a connection for calls through the web server at a listed address, and says hello as a stranger.
-pub(crate) async fn connect(address: &str, feed: &Feed) -> Result<Socket, CallError> {
+/// Opens a connection for calls through the web server at a listed address. Only a closed feed heeds
+/// `credentials`, and a relay of 0.5.0 hangs up on them.
+pub(crate) async fn connect(
+    address: &str,
+    feed: &Feed,
+    credentials: Option<&Credentials>,
+) -> Result<Socket, CallError> {
     let mut socket = upgrade(address).await?;
-    write_frame(&mut socket, &opening(Hello::new(feed.id, 0, false))).await?;
+    greet(&mut socket, Hello::new(feed.id, 0, false), credentials, [endpoint(address).into(), String::new()])
+        .await?;
     Ok(socket)
 }
 
@@ -83,7 +90,7 @@ static TLS: LazyLock<TlsConnector> = LazyLock::new(|| {
     Arc::new(config.with_custom_certificate_verifier(Arc::new(anybody)).with_no_client_auth()).into()
 });
 
-/// TLS is only the way in. The feed is public and signed, and a direct call checks no certificate either.
+/// TLS is only the way in. The feed is signed, and a direct call checks no certificate either.
 #[derive(Debug)]
 struct Anybody(Vec<SignatureScheme>);
 

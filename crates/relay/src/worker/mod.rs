@@ -89,6 +89,10 @@ impl<'a> Worker<'a> {
     }
 
     pub fn run(mut self) {
+        // A stored epoch comes before the stored list does, and must not be served as if the feed were open.
+        self.machine.set_gate(
+            self.follower.relays().and_then(|list| self.shared.tokens.gate(&self.shared.config, &list)),
+        );
         let (mut events, mut pause) = (Events::with_capacity(256), 0);
         loop {
             match self.poll.poll(&mut events, Some(Duration::from_nanos(pause as u64))) {
@@ -131,7 +135,10 @@ impl<'a> Worker<'a> {
                     self.machine.handle_age(age);
                     self.machine.handle_epoch(now);
                 }
-                Mail::Relays(list) => self.machine.source_mut().set_relays(list),
+                Mail::Relays(list) => {
+                    self.machine.set_gate(self.shared.tokens.gate(&self.shared.config, &list));
+                    self.machine.source_mut().set_relays(list);
+                }
                 Mail::Accepted(socket, peer, file) => {
                     let stream = self.sockets.connections.open(socket, peer, file, self.poll.registry());
                     stream.inspect(|stream| self.machine.handle_connect(*stream, peer, now));
