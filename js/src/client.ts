@@ -1,4 +1,4 @@
-import { inNewTask } from "#platform";
+import { inNewTask, whenOnline } from "#platform";
 
 import type { Cursor } from "./cursor.js";
 import type { ClientEvent, Result, TradesResult } from "./events.js";
@@ -84,6 +84,12 @@ export class Client implements AsyncIterableIterator<ClientEvent, undefined> {
     [this.#verifier, this.#keepOpen] = [verifier, keepOpen];
     this.#queries = new Map(verifier.queries.map((query) => [query.id, query]));
     this.#schedule();
+    Client.#retryWhenOnline(new WeakRef(this), this.#life.signal);
+  }
+
+  /** The listener must not keep a client that has been dropped. */
+  static #retryWhenOnline(client: WeakRef<Client>, signal: AbortSignal): void {
+    whenOnline(() => client.deref()?.retryNow(), signal);
   }
 
   /** The queries, in the order of their ids. One that has ended stays until it is unsubscribed. */
@@ -104,6 +110,25 @@ export class Client implements AsyncIterableIterator<ClientEvent, undefined> {
     if (this.#verifier && this.#queries.delete(id)) this.#verifier.unsubscribe(id);
     // Only a query that the client was opened with keeps its place.
     if (this.#verifier && id >= this.#verifier.queries.length) this.#taken.delete(id);
+    this.#schedule();
+  }
+
+  /**
+   * Stops asking relays for a query, or for all that it has. Each keeps its place, and turns stale as usual. Once all are
+   * paused, the client has no connection.
+   */
+  pause(id?: number): void {
+    this.#setPaused(id, true);
+  }
+
+  /** Has a paused query go on, or all. It gets every result that it has missed, or with `LATEST ONLY` the newest. */
+  resume(id?: number): void {
+    this.#setPaused(id, false);
+  }
+
+  /** Asks a relay at once if results are late. A browser's `online` event calls it. */
+  retryNow(): void {
+    this.#verifier?.retryNow();
     this.#schedule();
   }
 
@@ -211,6 +236,15 @@ export class Client implements AsyncIterableIterator<ClientEvent, undefined> {
     if ("fresh" in event && event.fresh && !this.isFresh(event)) event.fresh = false;
     return event;
   };
+
+  #setPaused(id: number | undefined, isPaused: boolean): void {
+    // A listener's event would otherwise name no query, and nothing would be paused.
+    if (id !== undefined && typeof id !== "number")
+      throw new TypeError("give a query's id, or nothing for all");
+    for (const query of this.#queries.keys())
+      if (query === (id ?? query)) this.#verifier?.setPaused(query, isPaused);
+    this.#schedule();
+  }
 
   #open(): Verifier {
     if (!this.#verifier) throw this.#failure ?? new Error("the client is closed");

@@ -111,7 +111,7 @@ export interface TradesResult extends AnyResult {
   size: number;
 }
 
-/** A verified result. Each comes once and in order, however late. */
+/** A verified result. Each comes once and in order, however late, unless its query asks for `LATEST ONLY`. */
 export type Result = RowsResult | TradesResult;
 
 /** A query that starts at the present has been given its first epoch, so the cursor now covers it. */
@@ -132,6 +132,14 @@ export interface Unchanged {
   fresh: boolean;
   /** As in a result. */
   timeline?: number;
+}
+
+/** A query with `LATEST ONLY` has passed over its results from `epoch` on. That for `next_epoch` follows. */
+export interface Skipped {
+  event: "skipped";
+  query: number;
+  epoch: number;
+  next_epoch: number;
 }
 
 /** A query that started at an epoch or resumed has no result left that is over 2 s old. */
@@ -216,6 +224,7 @@ export interface Switched {
 export type Notice =
   | Started
   | Unchanged
+  | Skipped
   | CaughtUp
   | NeverTraded
   | Stale

@@ -29,6 +29,9 @@ interface Exports {
   close(client: number): void;
   subscribe(client: number, nowMs: number, wallMs: number): Flag;
   unsubscribe(client: number, query: number, nowMs: number): void;
+  pause(client: number, query: number, nowMs: number): void;
+  resume(client: number, query: number, nowMs: number): void;
+  retry_now(client: number, nowMs: number): void;
   cursor(client: number): Flag;
   stats(client: number, nowMs: number): Flag;
   take_recording(client: number): Flag;

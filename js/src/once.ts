@@ -2,7 +2,7 @@
 
 import { Client } from "./client.js";
 import { EndedError, IncompleteError } from "./errors.js";
-import type { Nanoseconds, Notice, Result, Rewritten, RowsResult } from "./events.js";
+import type { Nanoseconds, Notice, Result, Rewritten, Skipped, RowsResult } from "./events.js";
 import { Module, type Wasm } from "./module.js";
 import { checkOptions, fromText, type Options } from "./options.js";
 
@@ -41,6 +41,8 @@ export type Recorded = Proven<Result> & {
   start_ns: Nanoseconds;
   /** Set if the exchange had given up some of its history since the query's last result. */
   rewritten?: Rewritten;
+  /** Set if a query with `LATEST ONLY` had passed over the results just before this one. */
+  skipped?: Skipped;
 };
 
 /**

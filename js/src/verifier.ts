@@ -83,6 +83,14 @@ export class Verifier {
     this.#calls.unsubscribe(this.#id, query, this.#clock.now());
   }
 
+  setPaused(query: number, isPaused: boolean): void {
+    this.#calls[isPaused ? "pause" : "resume"](this.#id, query, this.#clock.now());
+  }
+
+  retryNow(): void {
+    this.#calls.retry_now(this.#id, this.#clock.now());
+  }
+
   cursor(): NumberedCursor {
     return JSON.parse(this.#module.text(this.#calls.cursor(this.#id))) as NumberedCursor;
   }

@@ -24,8 +24,8 @@ pub enum Parts {
 
 /// Whether a result is fresh, and its query, epoch, start and end, relay and history.
 type Head = (bool, u32, u64, [u64; 2], Option<Arc<str>>, History);
-/// Its timeline, whether it follows a rewrite, the epoch of that, and its word of the sources.
-type History = (u32, bool, Option<u64>, Sources);
+/// Its timeline, whether it follows a rewrite, the epoch of that, its word of the sources, and the epoch of a skip before it.
+type History = (u32, bool, Option<u64>, Sources, Option<u64>);
 /// How they did, and their lags at an interval's edges.
 type Sources = (Option<&'static str>, Option<u32>, Option<u32>);
 
@@ -96,7 +96,8 @@ impl Windows {
     ) -> Parts {
         let from = answer.follows_rewrite().map(|rewrite| rewrite.from.map(|from| from.0));
         let sources = (answer.sources().map(|it| it.name()), answer.start_lag_ms(), answer.end_lag_ms());
-        let history = (answer.mark().timeline().0, from.is_some(), from.flatten(), sources);
+        let skipped = answer.follows_skip().map(|from| from.0);
+        let history = (answer.mark().timeline().0, from.is_some(), from.flatten(), sources, skipped);
         let head = (fresh, query, answer.epoch().0, [answer.start_ns(), answer.end_ns()], relay, history);
         let names_kinds = answer.names_kinds();
         let change = match answer.into_content() {

@@ -169,6 +169,18 @@ impl Session {
         Ok(())
     }
 
+    /// Pauses or resumes one query, or all.
+    fn set_paused(&self, py: Python<'_>, query: Option<u32>, is_paused: bool) -> PyResult<()> {
+        let mut state = self.lock(py)?;
+        let State { client, bookmark, .. } = state.as_mut().ok_or_else(closed)?;
+        let all = bookmark.cursor().numbers().flatten().map(|number| number as u32);
+        for query in all.filter(|number| query.is_none_or(|query| query == *number)).map(QueryId) {
+            if is_paused { client.pause(query) } else { client.resume(query) }
+        }
+        self.waker().wake();
+        Ok(())
+    }
+
     /// The event after the one of turn `taken`: its own turn, its class, its fields and for a result its witness.
     /// The class is `wait` if there is none yet, and `end` if there will be none.
     fn poll(
@@ -207,7 +219,7 @@ impl Session {
         let Some(State { client, bookmark, .. }) = &*self.lock(py)? else { return Ok(false) };
         let age = client.stats().ages.first().and_then(|(_, age)| *age);
         let limit = bookmark.cursor().step(0).unwrap_or_default() + Duration::from_secs(seconds);
-        Ok(bookmark.cursor().skips_results(0) && age.is_none_or(|age| age > limit))
+        Ok(bookmark.cursor().is_on_change(0) && age.is_none_or(|age| age > limit))
     }
 
     /// As JSON.

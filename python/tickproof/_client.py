@@ -18,7 +18,18 @@ from typing import Any, Generic, TypeVar
 
 from ._bell import Bell
 from ._native import Session, Witness, after_fork, before_fork
-from ._notices import CaughtUp, Ended, Notice, Rewritten, Stale, Started, Switched, Unchanged, read_notice
+from ._notices import (
+    CaughtUp,
+    Ended,
+    Notice,
+    Rewritten,
+    Skipped,
+    Stale,
+    Started,
+    Switched,
+    Unchanged,
+    read_notice,
+)
 from ._results import RESULTS, Aggregate, Result, Trades
 from ._stats import Stats, read_stats
 
@@ -147,6 +158,14 @@ class _Stream(Generic[_Item]):
             return item
         finally:
             self._awaited = False
+
+    def pause(self, query: int | None = None) -> None:
+        """Stops asking relays for one query, or for all. Each keeps its place, and turns stale."""
+        self._session.set_paused(query, True)
+
+    def resume(self, query: int | None = None) -> None:
+        """Has one query go on, or all. It gets each result that it missed, or the `LATEST ONLY`."""
+        self._session.set_paused(query, False)
 
     def is_fresh(self, result: Result) -> bool:
         """Whether a result that was taken earlier is still provably at most 2 s old."""
@@ -368,7 +387,7 @@ class Subscription(_Stream[Result]):
             return event
         if isinstance(event, Ended):
             raise SubscriptionEnded(repr(event.reason))
-        is_trouble = not isinstance(event, (Started, Unchanged, CaughtUp, Switched))
+        is_trouble = not isinstance(event, (Started, Unchanged, Skipped, CaughtUp, Switched))
         _log.log(logging.WARNING if is_trouble else logging.INFO, "%r", event)
         return None
 

@@ -29,6 +29,15 @@ class Unchanged:
 
 
 @dataclass(frozen=True)
+class Skipped:
+    """A query with `LATEST ONLY` has passed over its results from `epoch` until `next_epoch`."""
+
+    query: int
+    epoch: int
+    next_epoch: int
+
+
+@dataclass(frozen=True)
 class CaughtUp:
     """A query that started at an epoch or resumed has no result left that is over 2 s old."""
 
@@ -125,6 +134,7 @@ class Switched:
 Notice = (
     Started
     | Unchanged
+    | Skipped
     | CaughtUp
     | NeverTraded
     | Stale

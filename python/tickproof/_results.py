@@ -11,7 +11,7 @@ from functools import cached_property
 from typing import TYPE_CHECKING, Literal, NamedTuple, TypedDict
 
 from ._native import Table, Tape, Witness
-from ._notices import Rewritten
+from ._notices import Rewritten, Skipped
 from ._pickled import PickledTable
 
 if TYPE_CHECKING:
@@ -103,7 +103,7 @@ class _Result:
     """The first instant after the window, in nanoseconds since 1970."""
     relay: str | None
     """Who delivered it, unless it comes from a recording."""
-    _history: tuple[int, bool, int | None, tuple[Sources | None, int | None, int | None]]
+    _history: tuple[int, bool, int | None, tuple[Sources | None, int | None, int | None], int | None]
     _witness: Witness | None = field(default=None, kw_only=True)
 
     @property
@@ -114,8 +114,15 @@ class _Result:
     @property
     def rewritten(self) -> Rewritten | None:
         """Set if the exchange has given up some of its history since the query's last result."""
-        _, is_rewritten, epoch, _ = self._history
+        is_rewritten, epoch = self._history[1:3]
         return Rewritten(self.query, epoch) if is_rewritten else None
+
+    @property
+    def skipped(self) -> Skipped | None:
+        """Set if a query with `LATEST ONLY` has passed over the results just before this one."""
+        # An earlier release may have pickled it.
+        epoch = self._history[4] if len(self._history) > 4 else None
+        return None if epoch is None else Skipped(self.query, epoch, self.epoch)
 
     @property
     def sources(self) -> Sources | None:

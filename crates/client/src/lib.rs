@@ -165,6 +165,28 @@ impl Client {
         self.numbers.id(query).into_iter().for_each(|id| self.stop(id));
     }
 
+    /// Stops asking relays for a query, which keeps its place and turns stale as usual. Once all are paused, the client has
+    /// no connection.
+    pub fn pause(&mut self, query: QueryId) {
+        self.numbers.id(query).into_iter().for_each(|id| self.subscriber.pause_query(id, clock::now()));
+        // The client may not be polled again until it resumes.
+        if !self.is_forked() {
+            self.carry_out();
+        }
+    }
+
+    /// Has a paused query go on. It gets every result that it has missed, or with `LATEST ONLY` the newest.
+    pub fn resume(&mut self, query: QueryId) {
+        if let Some(id) = self.numbers.id(query) {
+            self.replays.resume(&mut self.subscriber, id, &self.feed, clock::now());
+        }
+    }
+
+    /// Call when the system says that the network is back. If results are late, a relay is asked at once.
+    pub fn retry_now(&mut self) {
+        self.subscriber.retry_now(clock::now());
+    }
+
     /// The next event, or `None` while there is no query. Cancelling this loses nothing.
     #[allow(clippy::should_implement_trait, reason = "it is what `StreamExt::next` would be")]
     pub async fn next(&mut self) -> Option<Event> {

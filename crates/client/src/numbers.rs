@@ -37,6 +37,7 @@ impl Numbers {
         if let Event::Started { query, .. }
         | Event::Result { query, .. }
         | Event::Unchanged { query, .. }
+        | Event::Skipped { query, .. }
         | Event::CaughtUp { query }
         | Event::NeverTraded { query, .. }
         | Event::Stale { query }

@@ -1,5 +1,7 @@
 //! One update, as each kind of window reads it.
 
+use std::ops::Range;
+
 use crate::codec::Reader;
 use crate::kind::Naming;
 use crate::proof::ahead::Form;
@@ -22,6 +24,8 @@ pub(crate) struct Advance<'a> {
     pub to: u64,
     /// The end of the result before its next one, whether or not this subscriber has had that.
     pub told: u64,
+    /// If that was skipped, the end of the last one that was not.
+    pub told_before_skip: Option<u64>,
     pub proof: &'a [u8],
     /// The notices that it builds on, and does not show.
     pub held_logs: Option<&'a HeldLogs>,
@@ -42,6 +46,12 @@ impl<'a> Advance<'a> {
     /// Whether one of its results is to tell of the notice of amendments at `edge`.
     pub fn tells(&self, edge: u64) -> bool {
         edge > self.told && self.entering().amending().tells(edge)
+    }
+
+    /// Whether a skipped result would have told of the notice at `edge`, and this update nets what that does to `epochs`.
+    pub fn tells_late(&self, edge: u64, epochs: &Range<u64>) -> bool {
+        self.told_before_skip.is_some_and(|told| told < edge && edge <= self.told)
+            && self.entering().amending().may_net(edge, epochs)
     }
 
     /// The ends of the windows that this update completes.

@@ -9,7 +9,10 @@ use crate::kind::Naming;
 use crate::number::DECIMALS;
 use crate::proof::stats::{Mark, Stats, Sums};
 use crate::query::Projection;
-use crate::{Amended, Column, Decimal, Epoch, HistoryMark, Price, Restated, Rewrite, Sources, Symbol, Trade};
+use crate::{
+    Amended, Column, Decimal, Epoch, Event, HistoryMark, Price, QueryId, Restated, Rewrite, Sources, Symbol,
+    Trade,
+};
 
 /// One row, as lanes give it.
 #[derive(Clone, Debug)]
@@ -82,6 +85,7 @@ pub struct Answer {
     content: Content,
     mark: HistoryMark,
     rewrite: Option<Rewrite>,
+    pub(crate) skipped: Option<Epoch>,
     pub(crate) sources: Option<Sources>,
     pub(crate) lags_ms: [Option<u32>; 2],
 }
@@ -115,6 +119,7 @@ impl Answer {
             content,
             mark,
             rewrite,
+            skipped: None,
             sources: None,
             lags_ms: [None; 2],
         }
@@ -173,6 +178,16 @@ impl Answer {
     /// If it is the first result since its query's history was rewritten, how that was.
     pub fn follows_rewrite(&self) -> Option<Rewrite> {
         self.rewrite
+    }
+
+    /// If its query has `LATEST ONLY` and has passed over the results just before it, the epoch of the first of those.
+    pub fn follows_skip(&self) -> Option<Epoch> {
+        self.skipped
+    }
+
+    /// The event that tells of that.
+    pub fn skipped(&self, query: QueryId) -> Option<Event> {
+        self.skipped.map(|from| Event::Skipped { query, from, to: self.epoch })
     }
 
     /// The same result, for a reader that must first be told of `rewrite`. It can only widen one that it follows already.

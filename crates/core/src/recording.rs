@@ -26,6 +26,9 @@ pub const ANEW: u8 = 134;
 pub const CROSSED: u8 = 135;
 /// The kind that gives [`ZoneRules`], before the first `SINCE` query that names their zone.
 pub const ZONE: u8 = 136;
+/// The kind that has a query with `LATEST ONLY` pass over some results. After its number come the epoch of the first of those,
+/// and that of the result that is then proven from nothing.
+pub const SKIPPED: u8 = 137;
 
 /// About twice what any zone's rules take.
 const MAX_ZONE_BYTES: usize = 8 << 10;
@@ -133,6 +136,14 @@ impl Recorder {
         put_frame(&mut self.out, ANEW, |out| {
             out.put_varint(id.into());
             rewrite.encode(out);
+        });
+    }
+
+    pub fn skipped(&mut self, id: u32, from: Epoch, to: Epoch) {
+        put_frame(&mut self.out, SKIPPED, |out| {
+            out.put_varint(id.into());
+            from.encode(out);
+            to.encode(out);
         });
     }
 

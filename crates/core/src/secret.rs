@@ -98,6 +98,7 @@ impl Event {
             | Self::Unchanged { .. }
             | Self::CaughtUp { .. }
             | Self::NeverTraded { .. }
+            | Self::Skipped { .. }
             | Self::Stale { .. }
             | Self::SourcesBehind { .. }
             | Self::SourcesCaughtUp { .. }

@@ -127,6 +127,17 @@ impl Series {
         }
     }
 
+    /// Has the result for `to` proven from nothing, in place of those from `from` on. If some of those were verified and never
+    /// delivered, `dropped` has the mark of the last that was, and any rewrite since. Returns the rewrite that the result follows.
+    pub fn skip(
+        &mut self,
+        from: Epoch,
+        to: Epoch,
+        dropped: Option<(Option<HistoryMark>, Option<Rewrite>)>,
+    ) -> Option<Rewrite> {
+        self.subscription.as_mut()?.skip(from, to, dropped)
+    }
+
     /// The epoch of the result that follows the one for `epoch`, unless that was the last.
     pub fn after(&self, epoch: Epoch) -> Option<Epoch> {
         match self.irregular.as_deref() {

@@ -120,6 +120,14 @@ impl Timetable {
         self.first_from(epoch).filter(|first| *first == epoch).or(last)
     }
 
+    /// The latest result up to `epoch` among that for `first` and those that follow it, or else `first`.
+    pub fn last_in_step(&self, first: Epoch, epoch: Epoch) -> Epoch {
+        match self.ends {
+            Ends::Regular => Epoch(first.0 + epoch.0.saturating_sub(first.0) / self.step() * self.step()),
+            _ => self.last_by(epoch).map_or(first, |last| last.max(first)),
+        }
+    }
+
     /// For a filtered board that would wait for its first result, the epoch of the result before that. No first window
     /// can be [sent ahead](crate::proof::ahead), whereas a step from there can.
     pub(crate) fn running_start(&self, present: Epoch) -> Option<Epoch> {

@@ -18,6 +18,7 @@ pub fn write_event(out: &mut Vec<u8>, event: &Event) {
         }
         Event::Started { .. } => "started",
         Event::Unchanged { .. } => "unchanged",
+        Event::Skipped { .. } => "skipped",
         Event::CaughtUp { .. } => "caught_up",
         Event::NeverTraded { .. } => "never_traded",
         Event::Stale { .. } => "stale",
@@ -45,6 +46,10 @@ pub fn write_event(out: &mut Vec<u8>, event: &Event) {
             out.extend_from_slice(if *proven { br#","proven":true"# } else { br#","proven":false"# })
         }
         Event::Started { first, .. } => integer_field(out, "epoch", first.0),
+        Event::Skipped { from, to, .. } => {
+            integer_field(out, "epoch", from.0);
+            integer_field(out, "next_epoch", to.0);
+        }
         Event::Unchanged { answer, fresh, .. } => {
             integer_field(out, "epoch", answer.epoch().0);
             out.extend_from_slice(if *fresh { br#","fresh":true"# } else { br#","fresh":false"# });

@@ -141,7 +141,9 @@ impl Question {
                     2 + usize::from(question.aligned)
                 }
                 // Every result is still verified, and judged here.
-                ["on", "change"] => 2,
+                ["on", "change", ..] => 2,
+                // Whoever judges such a query starts a new delivery at each skip.
+                ["latest", "only", ..] => 2,
                 _ => bail!("unknown clause {rest:?}"),
             };
             rest = &rest[used..];

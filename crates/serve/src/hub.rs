@@ -114,7 +114,10 @@ impl Hub {
             // New readers of a step with no `ALIGNED` keep to the oldest rhythm, so that the others die out.
             let own = log.last.map_or(subscription.start, |(last, _)| Place::After(last));
             let starts_too_early = matches!((place, own), (Place::Newest, Place::At(first)) if !asker.takes(topic, &ages, first));
-            if starts_too_early || start != place && !topic.is_in_step(start, own) {
+            // Only a subscription of its own can tell a reader what it skips.
+            let skips =
+                log.last.is_some() && topic.due(place).is_some_and(|due| topic.has_outdated(due, &log.ages));
+            if starts_too_early || skips || start != place && !topic.is_in_step(start, own) {
                 continue;
             } else if let Some(position) = log.position_of(place, era) {
                 return Ok(subscription.tap(position, None));

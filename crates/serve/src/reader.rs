@@ -15,7 +15,7 @@ use crate::entry::{Entry, Kind};
 use crate::failure::Failure;
 use crate::hub::{Asker, Hub};
 use crate::log::End;
-use crate::place::Place;
+use crate::place::{EventId, Place};
 use crate::seats::Seat;
 use crate::subscription::Tap;
 use crate::topic::Topic;
@@ -100,6 +100,15 @@ impl Reader {
                     .wait(socket, |lag| entry.kind.id().is_some_and(|id| ages().stays_fresh(id.epoch, lag)))
                     .await;
                 self.held = None;
+                let is_outdated = |id: EventId| self.topic.has_outdated(id.epoch, &ages());
+                if entry.was_fresh
+                    && self.topic.due(self.place).is_some()
+                    && entry.kind.id().is_some_and(is_outdated)
+                {
+                    self.tell_stale();
+                    self.tap_again()?;
+                    continue;
+                }
                 if self.take(&entry, backlog.lag()) {
                     backlog.note_fresh(self.waiting.iter().map(Bytes::len).sum());
                 }
@@ -107,13 +116,16 @@ impl Reader {
             }
             match self.tap.next().await {
                 Ok(entry) => self.held = Some(entry),
-                Err(End::Closed) => {
-                    self.tap = self.hub.tap(&self.topic, self.place, Asker::Stream, self.seat.holder)?
-                }
+                Err(End::Closed) => self.tap_again()?,
                 Err(End::Full) => return Err(End::Full.into()),
                 Err(End::Complete | End::Refused(_)) => return Ok(None),
             }
         }
+    }
+
+    fn tap_again(&mut self) -> Result<(), Failure> {
+        self.tap = self.hub.tap(&self.topic, self.place, Asker::Stream, self.seat.holder)?;
+        Ok(())
     }
 
     /// Whether [`Self::next`] may have another event at once.
@@ -130,9 +142,8 @@ impl Reader {
         self.youngest = age.map_or(self.youngest, |age| age.min(self.youngest));
         let loses_ground = age.is_some_and(|age| age - self.youngest >= LOST_GROUND);
         let has_aged = entry.kind.id().is_some() && !fresh && (self.told == Told::Fresh || loses_ground);
-        if (has_aged || entry.kind == Kind::Stale) && self.told != Told::Stale {
-            self.told = Told::Stale;
-            self.tell(Event::Stale { query: QUERY });
+        if has_aged || entry.kind == Kind::Stale {
+            self.tell_stale();
         }
         // A reader may join a subscription, or move to another, in the middle of a lapse.
         let behind = self.tap.log.borrow().told_behind.unwrap_or(self.told_behind);
@@ -163,6 +174,12 @@ impl Reader {
             self.tell(Event::CaughtUp { query: QUERY });
         }
         fresh
+    }
+
+    fn tell_stale(&mut self) {
+        if std::mem::replace(&mut self.told, Told::Stale) != Told::Stale {
+            self.tell(Event::Stale { query: QUERY });
+        }
     }
 
     fn tell(&mut self, notice: Event) {

@@ -1,9 +1,10 @@
 //! A query, as readers share it.
 
 use std::hash::{Hash, Hasher};
+use std::time::Duration;
 
-use tickproof_client::{Cursor, Epoch, Feed, Query, QueryError};
-use tickproof_core::Timetable;
+use tickproof_client::{Ages, Cursor, Epoch, Feed, Query, QueryError};
+use tickproof_core::{SKIP_AFTER, Timetable};
 
 use crate::place::Place;
 
@@ -15,6 +16,7 @@ pub(crate) struct Topic {
     bare: Query,
     /// Has only this query, and no place for it.
     cursor: Cursor,
+    epoch_ns: u64,
 }
 
 impl Topic {
@@ -26,6 +28,7 @@ impl Topic {
         Ok(Self {
             cursor: Cursor::new(feed, &[&query.text])?,
             timetable: Timetable::new(feed, &query)?,
+            epoch_ns: feed.epoch_ns,
             bare,
             query,
         })
@@ -54,6 +57,12 @@ impl Topic {
                 None => self.timetable.first_from(id.epoch),
             },
         }
+    }
+
+    /// Whether it has `LATEST ONLY`, and a reader should get a later result in place of that for `epoch`.
+    pub fn has_outdated(&self, epoch: Epoch, ages: &Ages) -> bool {
+        let patience = (self.timetable.step() * self.epoch_ns).max(SKIP_AFTER.cast_unsigned());
+        self.query.latest_only && ages.of(epoch).is_none_or(|age| age > Duration::from_nanos(patience))
     }
 
     /// Whether two places are known to lie whole steps apart.

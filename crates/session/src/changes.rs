@@ -29,7 +29,8 @@ impl LastChange {
         };
         let starts_period = answer.is_since() && last_start_ns != self.start_ns;
         let differs = (std::mem::replace(&mut self.sources, answer.sources()) != self.sources) || differs;
-        differs || answer.tells_of_amendments() || starts_period || answer.follows_rewrite().is_some()
+        let follows_break = answer.follows_rewrite().is_some() || answer.follows_skip().is_some();
+        differs || answer.tells_of_amendments() || starts_period || follows_break
     }
 }
 

@@ -354,8 +354,13 @@ impl Cursor {
             .map_or(Ok(()), |it| Err(CursorError::Partial(it.text.clone())))
     }
 
-    /// Whether a query has `ON CHANGE`, so that its next result may lie past its place.
+    /// Whether a query's next result may lie past its place.
     pub fn skips_results(&self, query: usize) -> bool {
+        self.is_on_change(query) || self.queries.get(&query).is_some_and(|entry| entry.meaning.latest_only)
+    }
+
+    /// Whether a query has `ON CHANGE`.
+    pub fn is_on_change(&self, query: usize) -> bool {
         self.queries.get(&query).is_some_and(|entry| entry.meaning.plan.on_change)
     }
 
@@ -492,7 +497,7 @@ impl Cursor {
         let (Content::Trades(change), entry) = (answer.content(), self.queries.get(&query)?) else {
             return None;
         };
-        let goes_on = change.reset && answer.follows_rewrite().is_none();
+        let goes_on = change.reset && answer.follows_rewrite().is_none() && answer.follows_skip().is_none();
         // The results that `ON CHANGE` has held back since had the same trades as the last.
         let is_next = |next| next == answer.epoch() || entry.meaning.plan.on_change && next < answer.epoch();
         let size = entry.place.size.or(entry.place.has_passed_result().then_some(0));

@@ -13,6 +13,7 @@ use crate::zone;
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Meaning {
     pub plan: Plan,
+    pub latest_only: bool,
     columns: BTreeSet<&'static str>,
     projection: Option<Projection>,
     beats: Vec<(Option<Epoch>, Epoch)>,
@@ -25,6 +26,7 @@ impl Meaning {
         Ok(Self {
             // The beats tell whether the clocks do move a result.
             plan: Plan::new(feed, query)?.with_steady_clocks(),
+            latest_only: query.latest_only,
             columns: query.columns.iter().map(|column| column.name()).collect(),
             projection: query.projection.as_deref().map(Projection::sorted),
             beats: zone::beats(feed, query, timetable.days().as_ref().unwrap_or(timetable)),

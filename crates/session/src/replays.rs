@@ -73,6 +73,16 @@ impl Replays {
         subscriber.unsubscribe(id, now);
     }
 
+    /// Has `subscriber` [resume](Subscriber::resume_query) a query, which is told when it has caught up.
+    pub fn resume(&mut self, subscriber: &mut Subscriber, id: QueryId, feed: &Feed, now: Duration) {
+        let timetable = subscriber.query(id).and_then(|query| Timetable::new(feed, query).ok());
+        if let Some(behind) =
+            timetable.filter(|it| it.count() != Some(1)).zip(subscriber.resume_query(id, now))
+        {
+            self.behind.entry(id).or_insert(behind);
+        }
+    }
+
     /// Call when a result that was fresh here has reached the application as not fresh. With `ON CHANGE` it then hears as
     /// soon as the query is fresh again.
     pub fn note_aged(&mut self, id: QueryId) {

@@ -1,6 +1,7 @@
 //! A subscriber with its driver, and an application that notes all that it is told.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -35,7 +36,7 @@ pub struct User {
     pub subscriber: Subscriber,
     /// By their ids.
     pub queries: Vec<Asked>,
-    /// All but results and staleness, with when each was taken.
+    /// All but results, skips and staleness, with when each was taken.
     pub events: Vec<(Duration, Event)>,
     /// What it has sent unprompted.
     pub packets: Packets,
@@ -71,6 +72,8 @@ pub struct Asked {
     pub until: Option<Duration>,
     /// Its results.
     pub results: Vec<Taken>,
+    /// Each skip that it was told of: how many results came before, and the epochs that it named.
+    pub skips: Vec<(usize, Range<Epoch>)>,
     /// When it was said to be stale.
     pub stales: Vec<Duration>,
     /// The epochs between its results, by the oracle.
@@ -135,8 +138,8 @@ impl User {
     /// Adds a query that is said to have `step`. [`World::subscribe`](crate::World::subscribe) asks the oracle.
     pub fn subscribe(&mut self, text: &str, step: u32, start: Start, now: Duration) -> QueryId {
         self.due_at = now;
-        let (results, stales) = (Vec::new(), Vec::new());
-        self.queries.push(Asked { text: text.into(), since: now, until: None, results, stales, step });
+        let (results, skips, stales) = Default::default();
+        self.queries.push(Asked { text: text.into(), since: now, until: None, results, skips, stales, step });
         let query = Arc::new(text.parse().expect("the query is sound"));
         self.subscriber.subscribe(query, start, self.clock(now)).expect("the query fits the feed")
     }
@@ -145,6 +148,12 @@ impl User {
         self.queries[query.0 as usize].until.get_or_insert(now);
         self.due_at = now;
         self.subscriber.unsubscribe(query, self.clock(now));
+    }
+
+    pub(crate) fn call(&mut self, call: impl FnOnce(&mut Subscriber, Duration), now: Duration) {
+        let clock = self.clock(now);
+        self.due_at = now;
+        call(&mut self.subscriber, clock);
     }
 
     pub(crate) fn set_activity(&mut self, activity: Activity) {
@@ -253,6 +262,10 @@ impl User {
             Event::Result { query, answer, fresh, relay, .. } => {
                 let taken = Taken { at, seen: Seen::of(&answer), fresh, relay: Line::number_of(&relay) };
                 self.queries[query.0 as usize].results.push(taken);
+            }
+            Event::Skipped { query, from, to } => {
+                let asked = &mut self.queries[query.0 as usize];
+                asked.skips.push((asked.results.len(), from..to));
             }
             Event::Stale { query } => self.queries[query.0 as usize].stales.push(at),
             event => {

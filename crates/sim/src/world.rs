@@ -124,6 +124,12 @@ impl World {
         self.users[user].unsubscribe(query, self.net.now());
     }
 
+    /// Makes any other call of a subscriber, with the time by its clock.
+    pub fn call(&mut self, user: usize, call: impl FnOnce(&mut Subscriber, Duration)) {
+        self.net.set_alarm(user, self.now());
+        self.users[user].call(call, self.net.now());
+    }
+
     /// Changes what a subscriber's process does.
     pub fn set_activity(&mut self, user: usize, activity: Activity) {
         self.net.set_alarm(user, self.now());

@@ -35,6 +35,15 @@ export async function mayAnswer(url: string, signal: AbortSignal): Promise<boole
   );
 }
 
+/** Calls back whenever the machine is on a network again. A WebSocket is then worth one blind try. */
+export function whenOnline(callback: () => void, signal: AbortSignal): void {
+  const listener = () => {
+    paidAt = Math.min(paidAt, performance.now() + (FREE_FAILURES - 2) * FAILURE_MS);
+    callback();
+  };
+  globalThis.addEventListener?.("online", listener, { signal });
+}
+
 export async function readFile(url: URL): Promise<BufferSource> {
   const response = await fetch(url);
   if (!response.ok) throw new Error(`cannot load ${url.href}: status ${response.status}`);

@@ -16,6 +16,9 @@ const MAX_MESSAGE_BYTES = 80 << 20;
 /** Node delays no connection, so each is worth trying. */
 export const mayAnswer: (url: string, signal: AbortSignal) => Promise<boolean> = () => Promise.resolve(true);
 
+/** Node is not told of its network. */
+export const whenOnline: (callback: () => void, signal: AbortSignal) => void = () => {};
+
 export function openSocket(url: string, onStatus: (status: number) => void): WebSocket {
   const closed = new AbortController();
   const createConnection = (

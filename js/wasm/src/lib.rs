@@ -148,6 +148,24 @@ pub extern "C" fn unsubscribe(client: u32, query: u32, now_ms: f64) {
     });
 }
 
+/// See [`Subscriber::pause_query`].
+#[unsafe(no_mangle)]
+pub extern "C" fn pause(client: u32, query: u32, now_ms: f64) {
+    with(client, |client| client.subscriber.pause_query(QueryId(query), time(now_ms)));
+}
+
+/// See [`Replays::resume`].
+#[unsafe(no_mangle)]
+pub extern "C" fn resume(client: u32, query: u32, now_ms: f64) {
+    with(client, |it| it.replays.resume(&mut it.subscriber, QueryId(query), &it.feed, time(now_ms)));
+}
+
+/// See [`Subscriber::retry_now`].
+#[unsafe(no_mangle)]
+pub extern "C" fn retry_now(client: u32, now_ms: f64) {
+    with(client, |client| client.subscriber.retry_now(time(now_ms)));
+}
+
 /// The output lists the place after the last event that was polled, [`Cursor::numbers`] and [`Client::before`].
 #[unsafe(no_mangle)]
 pub extern "C" fn cursor(client: u32) -> bool {

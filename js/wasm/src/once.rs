@@ -97,10 +97,12 @@ pub extern "C" fn poll_checked() -> bool {
                     return attempt(|_, output| {
                         trades::write_result(output, number, &answer, false, None);
                         tickproof_json::add_query(output, &queries[&number], &answer);
-                        if let Some(rewrite) = answer.follows_rewrite() {
+                        let rewritten = answer.follows_rewrite().map(|it| it.event(QueryId(number)));
+                        let breaks = [("rewritten", rewritten), ("skipped", answer.skipped(QueryId(number)))];
+                        for (name, event) in breaks.into_iter().filter_map(|(name, it)| Some((name, it?))) {
                             output.pop();
-                            output.extend_from_slice(br#","rewritten":"#);
-                            tickproof_json::write_event(output, &rewrite.event(QueryId(number)));
+                            write!(output, r#","{name}":"#)?;
+                            tickproof_json::write_event(output, &event);
                             output.push(b'}');
                         }
                         Ok(())

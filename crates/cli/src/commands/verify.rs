@@ -155,14 +155,15 @@ impl Printer {
                 self.tallies.entry(text.clone()).or_default().note(answer);
                 self.marks.extend(interval.as_ref().map(|_| (text.clone(), answer.mark())));
             }
-            if let Entry::Result(number, answer) = &entry
-                && let Some(event) = answer.follows_rewrite().map(|rewrite| rewrite.event(QueryId(*number)))
-            {
-                match notice(&event).filter(|_| !self.json) {
-                    Some(text) => write!(out, "# {text}")?,
-                    None => tickproof_json::write_event(&mut out, &event),
+            if let Entry::Result(number, answer) = &entry {
+                let rewritten = answer.follows_rewrite().map(|rewrite| rewrite.event(QueryId(*number)));
+                for event in rewritten.into_iter().chain(answer.skipped(QueryId(*number))) {
+                    match notice(&event).filter(|_| !self.json) {
+                        Some(text) => write!(out, "# {text}")?,
+                        None => tickproof_json::write_event(&mut out, &event),
+                    }
+                    out.push(b'\n');
                 }
-                out.push(b'\n');
             }
             match entry {
                 Entry::Query(number, query) => {
@@ -193,7 +194,7 @@ impl Printer {
 }
 
 fn describe(
-    Extent { query, results, epochs, start_ns, keeps_timetable, timelines }: &Extent,
+    Extent { query, results, skips, epochs, start_ns, keeps_timetable, timelines }: &Extent,
     feed: &Feed,
 ) -> String {
     let text = harmless(&query.text);
@@ -202,6 +203,9 @@ fn describe(
     };
     let (start, end) = (timestamp(start_ns), timestamp(feed.end_ns(last)));
     let mut note = String::from(if *keeps_timetable { "" } else { OTHER_RULES });
+    if *skips > 0 {
+        note += &format!("\n  it has passed over results {skips} time{}", if *skips == 1 { "" } else { "s" });
+    }
     for (Timeline(timeline), last) in timelines.iter().take(timelines.len() - 1) {
         note += &format!(
             "\n  its results of timeline {timeline} end at epoch {last}; the recovery that followed may have given up some of them"

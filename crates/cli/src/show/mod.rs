@@ -36,6 +36,9 @@ pub fn notice(event: &Event) -> Option<String> {
                 symbols.join("', '")
             )
         }
+        Event::Skipped { query, from, to } => {
+            format!("skipped: query {}: its results from epoch {from} on, until that for epoch {to}", query.0)
+        }
         Event::CaughtUp { query } => format!("caught up: query {} has reached the present", query.0),
         Event::Stale { query } => format!("stale: query {} has no fresh result", query.0),
         Event::SourcesBehind { query, proven: false } => format!(

@@ -40,7 +40,7 @@ pub struct QueryId(pub u32);
 pub struct Query {
     /// The text that it was parsed from.
     pub text: String,
-    /// The text without its `projection`, if it has one.
+    /// The text without its `projection` and the clauses that only its subscriber acts on, if it has any.
     pub base: Option<String>,
     /// The columns that are proven, or none for `SELECT *`. Without a `projection`, they are the selected ones in order.
     pub columns: Vec<Column>,
@@ -74,6 +74,8 @@ pub struct Query {
     pub anchor: Option<Anchor>,
     /// Whether it has `ON CHANGE`.
     pub on_change: bool,
+    /// Whether it has `LATEST ONLY`.
+    pub latest_only: bool,
     /// The `DURING`, in nanoseconds since 1970.
     pub interval: Option<Range<u64>>,
     /// Whether it is from an old recording, whose proofs have [another shape](crate::proof::plan::Plan::new). No relay serves that.

@@ -1,11 +1,13 @@
 //! Turns text into a query.
 
+mod ending;
 mod like;
 mod select;
 mod time;
 
 use std::{ops::Range, str::FromStr};
 
+use self::ending::Ending;
 use self::select::Selection;
 use self::time::Timing;
 use super::lex::{Class, Token};
@@ -169,18 +171,23 @@ impl<'a> Parser<'a> {
             return Err(self.error(place.clone(), &format!("{} {advice}", column.name())));
         }
 
-        let Timing { window, since, every, aligned, anchor, interval, on_change } = timing(&mut self)?;
+        let Timing { window, since, every, aligned, anchor, interval, ending } = timing(&mut self)?;
         if let Some((_, place)) = self.as_of.clone().filter(|_| !is_amended) {
             return Err(self.error(place, "AS OF needs FROM amended_trades, since trades never change"));
         }
+        let Ending { on_change, latest_only, sent_until } = ending;
+        let sent = sent_until.map(|until| {
+            format!("{}{}", self.text[..until].trim_end(), if on_change { " ON CHANGE" } else { "" })
+        });
         let base = || {
             let names = Vec::from_iter(columns.iter().map(|(column, _)| column.name())).join(",");
-            format!("SELECT {names} {} {}", self.text[from..choices].trim_end(), &self.text[time..])
+            let timing = &sent.as_deref().unwrap_or(self.text)[time..];
+            format!("SELECT {names} {} {timing}", self.text[from..choices].trim_end())
         };
         Ok(Query {
             is_amended,
             as_of: self.as_of.map(|(time_ns, _)| time_ns),
-            base: (!is_plain).then(base),
+            base: (!is_plain).then(base).or(sent),
             projection: (!is_plain).then(|| projection.into()),
             text: self.text.to_owned(),
             columns: columns.into_iter().map(|(column, _)| column).collect(),
@@ -198,6 +205,7 @@ impl<'a> Parser<'a> {
             anchor,
             interval,
             on_change,
+            latest_only,
             has_old_shape: false,
             zone_rules: None,
         })

@@ -22,6 +22,8 @@ pub enum Regrouped {
     Ask(QueryId),
     /// This one is no longer.
     Drop(QueryId),
+    /// This one is wanted, though no longer from where relays have it. It may wait for the present first.
+    Again(QueryId),
 }
 
 #[derive(Debug, Default)]
@@ -67,6 +69,10 @@ impl Verifier {
     /// The next change that a query in parts has made. Any call that adds, ends or moves a query can make some.
     pub fn poll_regrouped(&mut self) -> Option<Regrouped> {
         self.edits.as_mut()?.regrouped.pop_front()
+    }
+
+    pub(super) fn regroup(&mut self, change: Regrouped) {
+        self.edits.get_or_insert_default().regrouped.push_back(change);
     }
 
     fn parts_of(&self, whole: QueryId) -> Option<Vec<(Arc<Query>, Series)>> {
@@ -168,7 +174,7 @@ impl Verifier {
     /// A query's subscription, even if it has just been ended.
     pub(super) fn subscription_of(&self, query: QueryId) -> Option<&Subscription> {
         match self.queries.get(query) {
-            Some(slot) => slot.series.as_ref()?.subscription(),
+            Some(slot) => slot.started()?.subscription(),
             None => self.edits.as_ref()?.ended.iter().find(|(_, id, _)| *id == query).map(|(.., it)| it),
         }
     }

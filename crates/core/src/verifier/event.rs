@@ -14,7 +14,7 @@ pub enum Event {
         /// The epoch of its first result.
         first: Epoch,
     },
-    /// A query's next result. Each comes once and in order, however late. Only the verifier makes one.
+    /// A query's next result. Each comes once and in order, however late, unless it is [skipped](Self::Skipped). Only the verifier makes one.
     #[non_exhaustive]
     Result {
         /// The query.
@@ -37,6 +37,15 @@ pub enum Event {
         answer: Answer,
         /// Whether that one is fresh.
         fresh: bool,
+    },
+    /// A query with `LATEST ONLY` has passed over some results. The next, which needs no earlier one, follows.
+    Skipped {
+        /// The query.
+        query: QueryId,
+        /// The epoch of the first that it has passed over.
+        from: Epoch,
+        /// That of the result that follows.
+        to: Epoch,
     },
     /// A query that started at an epoch has no result left that is over 2 s old. It is said once.
     CaughtUp {
@@ -145,6 +154,7 @@ impl Event {
             Self::Started { query, .. }
             | Self::Result { query, .. }
             | Self::Unchanged { query, .. }
+            | Self::Skipped { query, .. }
             | Self::CaughtUp { query }
             | Self::NeverTraded { query, .. }
             | Self::Stale { query }

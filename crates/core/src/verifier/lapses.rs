@@ -84,7 +84,8 @@ impl Verifier {
         let Some(slot) = self.queries.get_mut(query).filter(|slot| slot.told_behind != behind) else {
             return;
         };
-        if !query.is_check() && slot.series.is_some() && !slot.is_bygone(self.keyring.feed(), &self.clock) {
+        if !query.is_check() && slot.started().is_some() && !slot.is_bygone(self.keyring.feed(), &self.clock)
+        {
             slot.told_behind = behind;
             self.queue.push(match behind {
                 Some(proven) => Event::SourcesBehind { query, proven },

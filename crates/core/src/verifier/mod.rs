@@ -11,6 +11,7 @@ mod nonces;
 mod queries;
 mod queue;
 mod replay;
+mod skips;
 mod starts;
 mod stopwatch;
 
@@ -22,6 +23,7 @@ pub use edits::Regrouped;
 pub use event::{Event, Refusal};
 pub use lapses::STANDING_EVERY;
 pub use queries::Progress;
+pub use skips::SKIP_AFTER;
 pub use starts::Start;
 pub use stopwatch::Stopwatch;
 
@@ -49,6 +51,8 @@ pub struct Verifier {
     recorder: Option<Box<Recorder>>,
     restarts: u32,
     confirms: bool,
+    /// Whether any query has had `LATEST ONLY`.
+    has_latest: bool,
     /// Where the exchange has last been seen to resume. An earlier signature may be of a lost history.
     resumed: Epoch,
     /// Once a signature has shown that the feed signs its sources' progress.
@@ -70,6 +74,7 @@ impl Verifier {
             keyring,
             restarts: 0,
             confirms: false,
+            has_latest: false,
             resumed: Epoch(0),
             standing: None,
             edits: None,
@@ -164,6 +169,13 @@ impl Verifier {
             if self.queue.is_empty() {
                 self.handle_timeout(now);
             }
+            if self.has_latest
+                && let Some((query, epoch)) = self.queue.first_result()
+                && self.outdated_at(query, epoch) <= now
+            {
+                self.fall_behind(query, now);
+                continue;
+            }
             let stale = match self.queue.first()? {
                 Event::Result { query, answer, .. }
                     if self.queries.lags(*query, answer.epoch(), &self.clock, now) =>
@@ -179,7 +191,7 @@ impl Verifier {
         };
         if let Event::Result { query, answer, fresh, .. } = &mut event {
             *fresh = self.clock.is_fresh(answer.epoch(), now);
-            self.queries.took_result(*query, answer.epoch(), &self.clock, now);
+            self.queries.took_result(*query, answer, &self.clock, now);
             if let Some(recorder) = self.recorder.as_mut().filter(|_| !query.is_check()) {
                 recorder.delivered(query.0, answer.epoch());
             }

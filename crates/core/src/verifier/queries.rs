@@ -5,8 +5,9 @@ use std::sync::Arc;
 
 use super::clock::{Clock, FRESH_FOR, NEVER, Nanos, SECOND};
 use super::replay::Replay;
+use super::skips::{Latest, Shelved};
 use crate::series::Series;
-use crate::{Cursor, Epoch, Feed, Fetch, Query, QueryId};
+use crate::{Answer, Cursor, Epoch, Feed, Fetch, Query, QueryId};
 
 /// How long a query with a long step may be overdue before it is stale.
 const STALE_PAST_STEP: Nanos = SECOND;
@@ -61,8 +62,11 @@ impl Progress {
 #[derive(Debug)]
 pub(super) struct Slot {
     pub query: Arc<Query>,
-    /// `None` until signed time has shown where the present is.
+    /// `None` until signed time has shown where the present is, and while it is `shelved`.
     pub series: Option<Series>,
+    pub shelved: Option<Box<Shelved>>,
+    pub is_paused: bool,
+    pub latest: Option<Box<Latest>>,
     pub step: u64,
     /// Unless it starts at the present, or the application has taken a fresh result.
     pub replay: Option<Box<Replay>>,
@@ -95,8 +99,17 @@ enum Known {
 
 impl Slot {
     pub fn progress(&self) -> Option<Progress> {
-        let (subscription, step, stale_at) =
-            (self.series.as_ref()?.subscription()?, self.step, self.stale_at);
+        self.series.as_ref().and(self.place())
+    }
+
+    /// Its series, even if that is shelved.
+    pub fn started(&self) -> Option<&Series> {
+        self.series.as_ref().or(self.shelved.as_ref().map(|shelved| &shelved.series))
+    }
+
+    /// The same for its progress.
+    pub fn place(&self) -> Option<Progress> {
+        let (subscription, step, stale_at) = (self.started()?.subscription()?, self.step, self.stale_at);
         Some(Progress {
             cursor: subscription.cursor(),
             due: subscription.due().max(self.first),
@@ -109,6 +122,7 @@ impl Slot {
 
     /// Notes that a result has come, at this age.
     pub fn note_arrival(&mut self, age: Option<Nanos>, now: Nanos) {
+        self.latest.iter_mut().for_each(|latest| latest.note_arrival(now));
         if self.is_live.is_none() {
             self.is_live = Some(age.is_some_and(|age| age <= FRESH_FOR));
             self.replay
@@ -122,7 +136,7 @@ impl Slot {
     pub fn is_bygone(&self, feed: &Feed, clock: &Clock) -> bool {
         let last = self.query.interval.as_ref().map(|interval| feed.epoch_ending(interval.end));
         last.is_some_and(|last| match clock.is_new() {
-            true => self.series.is_some(),
+            true => self.started().is_some(),
             false => clock.latest_end(last).is_some_and(|end| end + FRESH_FOR < self.added_at),
         })
     }
@@ -130,7 +144,13 @@ impl Slot {
     /// Whether the answer to a nonce that was `made` then is to start it. A relay could keep back the answer to an
     /// older one, and so choose a start as far in the past as it liked.
     pub fn awaits(&self, made: Nanos) -> bool {
-        self.series.is_none() && self.added_at - made <= FRESH_FOR
+        let since = self.shelved.as_ref().map_or(self.added_at, |shelved| shelved.since);
+        self.series.is_none() && !self.is_paused && since - made <= FRESH_FOR
+    }
+
+    /// Has it [await](Self::awaits) only the nonces from about `now` on.
+    pub fn wait_from(&mut self, now: Nanos) {
+        *self.shelved.as_mut().map_or(&mut self.added_at, |shelved| &mut shelved.since) = now;
     }
 
     /// Whether it has started, and its next result can still come in time.
@@ -145,7 +165,7 @@ impl Slot {
     }
 
     fn turns_stale(&self, clock: &Clock, now: Nanos) -> Nanos {
-        let progress = self.progress();
+        let progress = self.place();
         let at = progress.map_or(0, |progress| self.overdue_at(progress.due, clock));
         let at = at.max(self.replay.as_ref().filter(|_| at < now).map_or(0, |replay| replay.excused_until()));
         let is_joining = progress.is_none_or(|progress| progress.is_joining());
@@ -171,8 +191,11 @@ impl Queries {
         self.slots.insert(
             id,
             Box::new(Slot {
+                latest: query.latest_only.then(Box::default),
                 query,
                 series: None,
+                shelved: None,
+                is_paused: false,
                 step,
                 replay: replay.map(Box::new),
                 first: Epoch(0),
@@ -248,10 +271,14 @@ impl Queries {
         })
     }
 
-    /// Notes that the application has taken a query's result for `epoch`.
-    pub fn took_result(&mut self, id: QueryId, epoch: Epoch, clock: &Clock, now: Nanos) {
-        let Some(slot) = self.get_mut(id) else { return };
+    /// Notes that the application has taken a query's result.
+    pub fn took_result(&mut self, id: QueryId, answer: &Answer, clock: &Clock, now: Nanos) {
+        let (Some(slot), epoch) = (self.get_mut(id), answer.epoch()) else { return };
         let fresh = clock.is_fresh(epoch, now).then_some(epoch);
+        let next = slot.latest.as_ref().and_then(|_| slot.started()?.after(epoch));
+        if let Some((latest, next)) = slot.latest.as_mut().zip(next) {
+            latest.note_taken(answer.mark(), next, fresh.is_some());
+        }
         slot.youngest = slot.youngest.min(clock.age(epoch, now).unwrap_or(NEVER));
         if fresh.is_some() {
             (slot.is_live, slot.is_warned, slot.replay) = (Some(true), false, None);
@@ -265,7 +292,7 @@ impl Queries {
             return;
         }
         let life = |slot: &Slot| {
-            let due = slot.series.as_ref()?.after(fresh?)?;
+            let due = slot.started()?.after(fresh?)?;
             Some(Known::FreshUntil(slot.overdue_at(due, clock), due))
         };
         self.learn(id, self.get(id).and_then(life).unwrap_or(Known::Neither));

@@ -3,8 +3,7 @@
 use std::collections::VecDeque;
 
 use super::event::Event;
-use crate::Content;
-use crate::QueryId;
+use crate::{Content, Epoch, QueryId, Rewrite};
 
 /// The weight at which no further update is accepted: a few megabytes. One update may overshoot it.
 const MAX_WEIGHT: usize = 32 * 1024;
@@ -40,8 +39,16 @@ impl Queue {
     }
 
     pub fn push_results(&mut self, results: impl ExactSizeIterator<Item = Event>) {
-        let count = results.len();
-        results.for_each(|result| self.push(result));
+        let mut count = results.len();
+        for result in results {
+            if let Event::Result { query, answer, .. } = &result
+                && let Some(skipped) = answer.skipped(*query)
+            {
+                self.push(skipped);
+                count += 1;
+            }
+            self.push(result);
+        }
         self.newest = count;
     }
 
@@ -49,13 +56,40 @@ impl Queue {
         self.events.front()
     }
 
+    /// The query and the epoch of the result that the first event is, or announces.
+    pub fn first_result(&self) -> Option<(QueryId, Epoch)> {
+        match self.first()? {
+            Event::Result { query, answer, .. } => Some((*query, answer.epoch())),
+            Event::Skipped { query, to, .. } => Some((*query, *to)),
+            _ => None,
+        }
+    }
+
     pub fn pop(&mut self) -> Option<Event> {
         self.events.pop_front().inspect(|event| self.lighten(weight(event)))
     }
 
     pub fn forget(&mut self, query: QueryId) {
-        let dropped = self.events.iter().filter(|event| event.query() == Some(query)).map(weight).sum();
-        self.events.retain(|event| event.query() != Some(query));
+        self.drop_if(|event| event.query() == Some(query));
+    }
+
+    /// Drops a query's results, and the news of any skip before them. Returns the rewrite that each result followed.
+    pub fn drop_results(&mut self, query: QueryId) -> Vec<Option<Rewrite>> {
+        let own = self.events.iter().filter(|event| event.query() == Some(query));
+        let rewrite = |event: &Event| match event {
+            Event::Result { answer, .. } => Some(answer.follows_rewrite()),
+            _ => None,
+        };
+        let rewrites = own.filter_map(rewrite).collect();
+        self.drop_if(|event| {
+            event.query() == Some(query) && matches!(event, Event::Result { .. } | Event::Skipped { .. })
+        });
+        rewrites
+    }
+
+    fn drop_if(&mut self, is_dropped: impl Fn(&Event) -> bool) {
+        let dropped = self.events.iter().filter(|event| is_dropped(event)).map(weight).sum();
+        self.events.retain(|event| !is_dropped(event));
         self.lighten(dropped);
         self.newest = 0;
     }

@@ -56,7 +56,7 @@ impl Verifier {
     pub fn is_foreseeable(&self, query: QueryId) -> bool {
         self.queries.get(query).is_some_and(|slot| {
             let may_run_up = |plan: Plan| plan.may_go_ahead() && plan.is_aligned();
-            slot.series.is_none()
+            slot.started().is_none()
                 && slot.replay.is_none()
                 && slot.query.anchor.is_none()
                 && !Plan::new(self.keyring.feed(), &slot.query).is_ok_and(may_run_up)
@@ -77,8 +77,10 @@ impl Verifier {
         let start = timetable.start(start);
         let series = self.series_at(&query, start)?;
         let id = self.queries.take_number();
+        let needs_present = self.confirms || query.latest_only;
+        self.has_latest |= query.latest_only;
         let now = self.add(id, query, timetable.step(), start, now);
-        match series.filter(|_| !self.confirms) {
+        match series.filter(|_| !needs_present) {
             Some(series) => _ = self.start(id, series, now),
             None => self.start_if_timed(id, now),
         }
@@ -116,7 +118,7 @@ impl Verifier {
         })
     }
 
-    fn start_if_timed(&mut self, id: QueryId, now: Nanos) {
+    pub(super) fn start_if_timed(&mut self, id: QueryId, now: Nanos) {
         if let Some(present) = self.clock.present(now).filter(|present| self.clock.has_seen_near(*present)) {
             self.start_at_present(id, present, now);
         }
@@ -127,7 +129,8 @@ impl Verifier {
         let delay = delay(self.keyring.feed(), nonce, spread);
         for query in self.queries().collect::<Vec<_>>() {
             if let Some(slot) = self.queries.get(query).filter(|slot| slot.awaits(made)) {
-                let phase = if slot.replay.is_some() { 0 } else { delay % slot.step };
+                let phase =
+                    if slot.replay.is_some() || slot.shelved.is_some() { 0 } else { delay % slot.step };
                 self.start_at_present(query, Epoch(epoch.0 + phase), now);
             }
         }
@@ -137,6 +140,9 @@ impl Verifier {
         const CHECKED: &str = "it was checked when it was added";
         let recent = Epoch(present.0.saturating_sub(TimeProof::leeway(self.keyring.feed())));
         let slot = self.queries.get_mut(query).expect("only live queries start");
+        if slot.shelved.is_some() {
+            return self.unshelve(query, present, now);
+        }
         let start = slot.replay.as_mut().map_or(Start::Now, |replay| {
             replay.oldest_anchor = if self.confirms { recent.max(self.resumed) } else { Epoch(0) };
             match replay.start {
@@ -148,7 +154,8 @@ impl Verifier {
         if start.epoch().is_some() {
             let series = self.series_at(&text, start).ok().flatten().expect(CHECKED);
             self.start(query, series, now);
-            return;
+            self.skip_to(query, present, now);
+            return self.queries.set_timer(query, &self.clock, now);
         }
         let timetable = Timetable::new(feed, &text).expect(CHECKED);
         let begins = if start == Start::Newest {
@@ -167,6 +174,10 @@ impl Verifier {
     fn start(&mut self, id: QueryId, series: Series, now: Nanos) -> Epoch {
         let slot = self.queries.get_mut(id).expect("only live queries start");
         let first = slot.series.insert(series).subscription().expect("it has had no result").due();
+        if let Some(latest) = &mut slot.latest {
+            let mark = |replay: &Replay| if let Start::Resume(_, mark) = replay.start { mark } else { None };
+            latest.start(first.max(slot.first), slot.replay.as_deref().and_then(mark), now);
+        }
         if let Some(recorder) = self.recorder.as_mut().filter(|_| !id.is_check()) {
             recorder.query(id.0, first, &slot.query);
         }

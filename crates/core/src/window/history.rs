@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::Subscription;
 use crate::advance::Advance;
 use crate::stint::Branch;
 use crate::{Answer, Content, Epoch, Event, QueryId, Rejection, Stint, Timeline};
@@ -133,6 +134,25 @@ pub(super) struct History {
     lacks_branch: bool,
     /// The stints that it has left or been shown, newest first. Only their hashes say which of them the mark's follows.
     earlier: Option<Arc<Vec<Stint>>>,
+}
+
+impl Subscription {
+    /// See [`Series::skip`](crate::Series::skip).
+    pub(crate) fn skip(
+        &mut self,
+        from: Epoch,
+        to: Epoch,
+        dropped: Option<(Option<HistoryMark>, Option<Rewrite>)>,
+    ) -> Option<Rewrite> {
+        let History { mark, rewrite, .. } = &mut self.history;
+        if let Some((taken, untold)) = dropped {
+            *mark = mark.map(|mark| mark.back_at(taken));
+            *rewrite = untold.into_iter().chain(*rewrite).min();
+        }
+        self.begin_anew(to);
+        self.skipped = (from < to).then_some(from);
+        self.history.rewrite
+    }
 }
 
 impl History {

@@ -70,6 +70,8 @@ pub struct Subscription {
     pub(crate) takes_padding: bool,
     /// What the last update has undone, until the application is told.
     notice: Option<Rewrite>,
+    /// The epoch of the first result that it has passed over, until it has the next.
+    skipped: Option<Epoch>,
 }
 
 #[derive(Clone, Debug)]
@@ -121,6 +123,7 @@ impl Subscription {
             unshown: None,
             takes_padding: false,
             notice: None,
+            skipped: None,
         })
     }
 

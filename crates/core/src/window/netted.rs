@@ -88,7 +88,9 @@ pub(super) struct Untold(Vec<(u64, Restated)>);
 impl Untold {
     #[inline]
     pub fn add(&mut self, advance: &Advance<'_>, notices: &[Notice<'_>]) {
-        for notice in notices.iter().filter(|notice| advance.tells(notice.edge)) {
+        for notice in
+            notices.iter().filter(|it| advance.tells(it.edge) || advance.tells_late(it.edge, &it.epochs))
+        {
             let own = (!advance.naming.is_market(notice.lane)).then(|| (notice.lane, notice.epochs.clone()));
             for (lane, Range { start, end }) in notice.symbols.iter().cloned().chain(own) {
                 let [from_ns, to_ns] = [start, end].map(|edge| advance.feed.start_ns(Epoch(edge)));

@@ -248,6 +248,7 @@ impl Subscription {
         let (told, board) = (self.told(from, to), self.board.as_deref().filter(|_| by_board == Some(true)));
         let advance = Advance {
             told,
+            told_before_skip: self.skipped.map(|from| from.next().0.saturating_sub(self.plan.step)),
             feed: &self.feed,
             plan: board.map_or(&self.plan, |(board, _)| board),
             format,
@@ -273,7 +274,8 @@ impl Subscription {
         let Checked { contents, stint, held } = check(&mut slide)?;
 
         slide.history.follow(serial, stint);
-        let answers = slide.history.answers(&slide.advance, contents);
+        let mut answers = slide.history.answers(&slide.advance, contents);
+        answers.iter_mut().take(1).for_each(|first| first.skipped = self.skipped.take());
         (self.schedule, self.known, self.format) = (slide.advance.schedule, to, Some(format));
         (self.held, self.asks_whole, self.unshown, self.by_board) = (held, false, None, by_board);
         self.logs.take_if(|logs| !logs.stretch.serves(&self.schedule, to));

@@ -40,8 +40,10 @@ impl TradeWindow {
         if !notices.is_empty() {
             let pass = advance.entering();
             substitute(&mut entered, &Netted::new(&pass, notices).trades, &pass.plan.filter);
-            for notice in notices.iter().filter(|notice| advance.tells(notice.edge)) {
-                let told = notice.amendments.iter().filter(|amendment| amendment.concerns(pass.plan));
+            for notice in notices {
+                let tells = advance.tells(notice.edge);
+                let is_told = |it: &&Amendment| tells || advance.tells_late(notice.edge, &it.epochs());
+                let told = notice.amendments.iter().filter(|it| is_told(it) && it.concerns(pass.plan));
                 self.untold.extend(told.map(|amendment| (notice.edge, amendment.clone())));
             }
             self.untold.sort_by_key(|(_, amendment)| amendment.was.seq);

@@ -409,6 +409,7 @@ impl Guest {
                 "turned stale while it waited for a first result".into()
             }
             Event::Stale { .. } => "turned stale".into(),
+            Event::Skipped { .. } => "skipped results".into(),
             Event::Rewritten { .. } => "was rewritten".into(),
             Event::Ended { reason, .. } => format!("ended: {reason}"),
             Event::Unreachable { reason, .. } => format!("unreachable: {reason}"),

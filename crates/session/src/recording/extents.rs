@@ -14,13 +14,15 @@ use super::branches::Branches;
 use super::parts::Parts;
 use crate::meaning::Meaning;
 
-/// The results that a recording proves for one query, with none missing between the first and the last.
+/// The results that a recording proves for one query, with none missing between the first and the last unless it was skipped.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Extent {
     /// The query, as it was first written.
     pub query: Query,
     /// How many epochs have a result.
     pub results: u64,
+    /// How many times a query with `LATEST ONLY` has passed over some.
+    pub skips: u64,
     /// The first and the last of them, if there is any.
     pub epochs: Option<(Epoch, Epoch)>,
     /// The first instant of their windows.
@@ -64,6 +66,8 @@ struct Results {
     compared: ((u32, Epoch), usize),
     /// The epochs of those that this release's zone rules do not give.
     strays: BTreeSet<Epoch>,
+    /// The epoch of each that follows a skip, and that of the first result that was passed over.
+    skips: BTreeMap<Epoch, Epoch>,
     /// For an interval in parts, until those have been released.
     parts: Option<Parts>,
 }
@@ -93,6 +97,7 @@ impl Extents {
                 eras: BTreeMap::new(),
                 compared: Default::default(),
                 strays: BTreeSet::new(),
+                skips: BTreeMap::new(),
                 parts,
             });
             self.queries.len() - 1
@@ -118,19 +123,24 @@ impl Extents {
             return Err(Malformed("a result at a time that its query does not allow").into());
         }
         results.strays.extend(strays.then_some(answer.epoch()));
+        if let Some(from) = answer.follows_skip() {
+            results.skips.entry(answer.epoch()).and_modify(|it| *it = from.min(*it)).or_insert(from);
+        }
+        // What the result after a skip tells of depends on where that began.
+        let tells_alike = !results.query.latest_only;
         match answer.content() {
             Content::Rows(rows) => {
                 // Another spelling may have the columns in another order.
                 let names = results.query.names();
                 let cells = rows.iter().flat_map(|row| names.iter().map(move |name| row.named(name)));
                 cells.for_each(|cell| cell.hash(hasher));
-                rows.restated().hash(hasher);
+                tells_alike.then(|| rows.restated()).hash(hasher);
             }
             // A first result has the whole window, and a later one only its last step.
             Content::Trades(change) => {
                 let step_ns =
                     feed.start_ns(Epoch(answer.epoch().next().0.saturating_sub(results.timetable.step())));
-                (change.size, &change.amended).hash(hasher);
+                (change.size, tells_alike.then_some(&change.amended)).hash(hasher);
                 change
                     .added
                     .iter()
@@ -292,7 +302,7 @@ impl Results {
     }
 
     fn finish(self) -> Result<Extent, RecordingError> {
-        let Self { query, timetable, mut fingerprints, strays, parts, .. } = self;
+        let Self { query, timetable, mut fingerprints, strays, skips, parts, .. } = self;
         if parts.is_some() {
             fingerprints.clear();
         }
@@ -305,13 +315,17 @@ impl Results {
                 true => timetable.is_gap(*after, *before),
                 false => timetable.after(*after) < Some(*before),
             };
-        if let Some((after, before)) = pairs.find(is_gap) {
+        let is_skipped = |(after, before): &(Epoch, Epoch)| {
+            skips.range(before..).any(|(_, from)| Some(*from) <= timetable.after(*after))
+        };
+        if let Some((after, before)) = pairs.find(|pair| is_gap(pair) && !is_skipped(pair)) {
             return Err(RecordingError::Gap { query: query.text, after, before });
         }
         Ok(Extent {
             keeps_timetable: strays.is_empty(),
             query,
             results: all.len() as u64,
+            skips: skips.len() as u64,
             start_ns: fingerprints.keys().map(|(_, _, start_ns, _)| *start_ns).min(),
             timelines: fingerprints.keys().map(|(epoch, timeline, ..)| (*timeline, *epoch)).collect(),
             epochs: epochs.clone().next().zip(epochs.next_back()),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use tickproof_core::codec::{Encoded, Malformed, Reader};
 use tickproof_core::evidence::{Anchor, Evidence, MAX_FRAME_BYTES, split_frame};
-use tickproof_core::recording::{ANEW, CROSSED, DELIVERED, MAGIC, QUERY, ZONE, ZoneRules, checksum};
+use tickproof_core::recording::{ANEW, CROSSED, DELIVERED, MAGIC, QUERY, SKIPPED, ZONE, ZoneRules, checksum};
 use tickproof_core::{Answer, Delegation, Digest, Epoch, Feed, Keyring, Query};
 
 use super::branches::Branches;
@@ -24,7 +24,7 @@ pub enum Entry {
     /// again, without its `ALIGNED TO` or with `WINDOW` for its `SINCE`, before results that
     /// [stray](Replay::accepting_other_zone_rules) from this release's timetable.
     Query(u32, Query),
-    /// A verified result of the query with this number. It may [follow a rewrite](Answer::follows_rewrite). The parts
+    /// A verified result of the query with this number. It may follow a [rewrite](Answer::follows_rewrite) or a [skip](Answer::follows_skip). The parts
     /// of an interval come once and in order, when the last of them has been proven.
     Result(u32, Answer),
 }
@@ -185,6 +185,11 @@ impl Replay {
                 self.trust.keyring.check_delegation(&grant)?;
                 self.branches.note_grant(&grant);
                 self.read_step(id, frame)?
+            }
+            Some((&SKIPPED, payload)) => {
+                let mut reader = Reader::new(payload);
+                let query = self.queries.get_mut(&reader.varint32()?).ok_or(Malformed("no such query"))?;
+                query.skip(&self.feed, Epoch::decode(&mut reader)?, Epoch::from_bytes(reader.rest())?)?
             }
             Some((&ANEW, payload)) => self.read_step(Reader::new(payload).varint32()?, frame)?,
             _ => self.read_evidence(frame)?,

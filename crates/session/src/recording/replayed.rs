@@ -38,8 +38,9 @@ pub(super) struct Replayed {
     sliding: Option<Query>,
     /// The frames of the steps that wait for that.
     waiting: VecDeque<(Arc<Trust>, Box<[u8]>)>,
-    /// The query as it was recorded.
+    /// The query as it was recorded, and as its proofs are checked.
     written: Query,
+    proven: Query,
     /// Its timetable under any zone rules that were recorded.
     recorded: Timetable,
     last: Option<Epoch>,
@@ -73,7 +74,20 @@ impl Replayed {
             entered: None,
             strays: false,
             last_change: query.on_change.then(LastChange::default),
+            proven: query,
         })
+    }
+
+    /// Passes over the results from `from` on, proven or not, and starts again at that for `to`.
+    pub fn skip(&mut self, feed: &Feed, from: Epoch, to: Epoch) -> Result<(), RecordingError> {
+        if !self.written.latest_only {
+            return Err(Malformed("a skip of a query that takes every result").into());
+        } else if self.delivered.is_some_and(|(last, _)| from <= last) || to < from {
+            return Err(Malformed("a skip that goes back").into());
+        }
+        *self = Self { delivered: self.delivered, ..Self::new(feed, self.proven.clone(), to, self.place)? };
+        self.series.skip(from, to, None);
+        Ok(())
     }
 
     /// The query as it was recorded.

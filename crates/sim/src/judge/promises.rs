@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tickproof_oracle::{Delivery, Seen};
 
+use crate::user::Asked;
 use crate::{EPOCH, Taken, World, end_of, ms};
 
 /// The oldest that a fresh result may be.
@@ -16,10 +17,9 @@ const GRACE: Duration = ms(1000);
 #[track_caller]
 pub fn assert_safe(world: &World) {
     let queries = || world.users.iter().flat_map(|user| &user.queries);
-    let seen: Vec<Vec<Seen>> =
-        queries().map(|query| query.results.iter().map(|taken| taken.seen).collect()).collect();
-    let deliveries: Vec<_> =
-        queries().zip(&seen).map(|(query, results)| Delivery { query: &query.text, results }).collect();
+    let seen = Vec::from_iter(queries().flat_map(|query| runs(query).map(move |run| (query, run))));
+    let deliveries =
+        Vec::from_iter(seen.iter().map(|(query, results)| Delivery { query: &query.text, results }));
     let verdict = world.exchange.oracle.check(&deliveries).expect("the oracle reads the queries");
     assert!(verdict.wrong + verdict.skipped + verdict.repeated == 0, "{verdict:?}");
 
@@ -50,6 +50,22 @@ pub fn assert_safe(world: &World) {
             );
         }
     }
+}
+
+/// A query's results between its skips. It must have asked for those, and each must name just the results that it lacks.
+#[track_caller]
+fn runs(query: &Asked) -> impl Iterator<Item = Vec<Seen>> {
+    let Asked { text, results, skips, step, .. } = query;
+    for (count, epochs) in skips {
+        let due = count.checked_sub(1).map(|last| results[last].epoch().0 + u64::from(*step));
+        let is_true = due.is_none_or(|due| due == epochs.start.0)
+            && results.get(*count).is_none_or(|next| next.epoch() == epochs.end)
+            && !epochs.is_empty();
+        assert!(text.contains("LATEST ONLY") && is_true, "{text} has skipped {epochs:?}");
+    }
+    let cuts = || skips.iter().map(|(count, _)| *count);
+    let runs = [0].into_iter().chain(cuts()).zip(cuts().chain([results.len()]));
+    runs.map(|(from, to)| results[from..to].iter().map(|taken| taken.seen).collect())
 }
 
 /// A query has had every result up to a quarter of a second ago, and the last of them fresh.

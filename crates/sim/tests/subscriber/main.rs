@@ -34,6 +34,7 @@ mod by_datagram {
     mod failover;
     mod freshness;
     mod holds;
+    mod latest;
     mod liars;
     mod linger;
     mod load;
@@ -59,6 +60,7 @@ mod by_stream {
     mod failover;
     mod freshness;
     mod holds;
+    mod latest;
     mod liars;
     mod linger;
     mod load;

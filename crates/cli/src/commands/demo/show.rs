@@ -110,6 +110,7 @@ impl Show {
             }
             Event::Started { .. }
             | Event::Unchanged { .. }
+            | Event::Skipped { .. }
             | Event::CaughtUp { .. }
             | Event::SourcesBehind { .. }
             | Event::SourcesCaughtUp { .. }

@@ -4,6 +4,7 @@ mod bookmark;
 mod display;
 mod exec;
 mod owned;
+mod pauses;
 mod pipe;
 mod printed;
 mod tail;
@@ -27,6 +28,7 @@ use self::bookmark::{Bookmark, Step};
 use self::display::Display;
 use self::exec::Exec;
 use self::owned::OwnedOutput;
+use self::pauses::Pauses;
 use self::pipe::Opening;
 use crate::connect::{self, UNRECORDED, start_recording};
 use crate::exit::{BadInput, Interrupted, bad_input};
@@ -34,7 +36,9 @@ use crate::{output, signals};
 
 /// Subscribe to queries and print their verified results
 #[derive(clap::Args)]
-#[command(after_help = "Examples:
+#[command(after_help = "SIGUSR1 pauses the queries, and SIGUSR2 resumes them.
+
+Examples:
   tickproof watch --feed D/feed.toml \"SELECT * FROM trades WHERE symbol = 'COPPER' AND price > 9100 WINDOW 5m\"
   tickproof watch --feed D/feed.toml --json \"SELECT symbol, vwap FROM trades GROUP BY symbol WINDOW 60s EVERY 1s\"
   tickproof watch --feed D/feed.toml --json --cursor place --exec ./store.py \"SELECT * FROM trades WINDOW 1s\"")]
@@ -107,6 +111,7 @@ struct Taken {
 
 struct Watch {
     client: Client,
+    pauses: Pauses,
     display: Display,
     output: Option<OwnedOutput>,
     backlog: Option<Backlog>,
@@ -160,10 +165,12 @@ pub async fn run(args: Args) -> Result<()> {
 /// The next event. The client wakes at least twice a second meanwhile, and the cursor and the backlog keep up each time.
 async fn next(
     client: &mut Client,
+    pauses: &mut Pauses,
     bookmark: &mut Option<Bookmark>,
     backlog: &mut Option<Backlog>,
 ) -> Result<Option<Event>> {
     poll_fn(|context| {
+        pauses.poll(client, context);
         let event = client.poll_next_unpin(context);
         bookmark.iter_mut().try_for_each(|bookmark| bookmark.keep_up(client.lowest_serial()))?;
         // The next result may be a day away, and by then any copy of a truncated output may be gone.
@@ -189,6 +196,7 @@ fn fresh_epoch(event: &Event) -> Option<Epoch> {
 impl Watch {
     /// Checks all input before it touches a file.
     async fn new(args: &Args) -> Result<Self> {
+        let pauses = Pauses::new(args.queries.len())?;
         let mut file = args.connect.feed_file()?;
         let mut cursor = Cursor::new(&file.feed, &args.queries).map_err(bad_input)?;
         if let Some(Kept { query, .. }) = args.after.iter().find(|kept| kept.query >= args.queries.len()) {
@@ -262,6 +270,7 @@ impl Watch {
         let opening = placed.map(|(query, first)| (Opening::choose(args), Event::Started { query, first }));
         Ok(Self {
             client,
+            pauses,
             display,
             output,
             backlog: Backlog::new(io::stdout()),
@@ -288,7 +297,7 @@ impl Watch {
                 () = &mut stopped => return Ok(true),
                 Some(()) = OwnedOutput::hung_up(&mut self.output) => self.rotate(args)?,
                 () = self.display.wants_refresh() => self.display.refresh()?,
-                event = next(&mut self.client, &mut self.bookmark, &mut self.backlog) => match event? {
+                event = next(&mut self.client, &mut self.pauses, &mut self.bookmark, &mut self.backlog) => match event? {
                     Some(event) => {
                         let Some(taken) = self.take(event)? else { continue };
                         self.record()?;
@@ -336,7 +345,7 @@ impl Watch {
                 biased;
                 () = &mut stopped => return self.await_last(exec).await.map(|()| true),
                 steps = exec.finish(), if is_running => self.acknowledge(steps?)?,
-                event = next(&mut self.client, &mut self.bookmark, &mut self.backlog), if takes => match event? {
+                event = next(&mut self.client, &mut self.pauses, &mut self.bookmark, &mut self.backlog), if takes => match event? {
                     Some(event) => self.take(event)?.into_iter().for_each(|taken| exec.push(taken)),
                     None => has_more = false,
                 },

@@ -7,6 +7,7 @@ use jiff::Timestamp;
 use jiff::civil::Time;
 
 use super::Parser;
+use super::ending::Ending;
 use crate::number::parse_units;
 use crate::query::lex::Token;
 use crate::query::{Anchor, Length, MAX_PARTS, QueryError};
@@ -29,7 +30,7 @@ pub(super) struct Timing {
     pub aligned: bool,
     pub anchor: Option<Anchor>,
     pub interval: Option<Range<u64>>,
-    pub on_change: bool,
+    pub ending: Ending,
 }
 
 impl Parser<'_> {
@@ -39,7 +40,7 @@ impl Parser<'_> {
         let every = self.accept("EVERY").then(|| self.length()).transpose()?;
         let aligned = every.is_some() && self.accept("ALIGNED");
         let anchor = (aligned && self.accept("TO")).then(|| self.anchor()).transpose()?;
-        let on_change = self.end_or_on_change(match (&every, aligned) {
+        let ending = self.ending(match (&every, aligned) {
             _ if self.next.is("DURING") => "a query over a fixed interval takes no WINDOW; leave it out",
             _ if self.next.is("SINCE") => SINCE_OR_WINDOW,
             (None, _) if self.next.is("ALIGNED") => "ALIGNED follows a step, as in EVERY 1m ALIGNED",
@@ -56,7 +57,7 @@ impl Parser<'_> {
             aligned: aligned && anchor.is_none(),
             anchor,
             interval: None,
-            on_change,
+            ending,
         })
     }
 
@@ -72,27 +73,14 @@ impl Parser<'_> {
             ));
         };
         let every = self.accept("EVERY").then(|| self.length()).transpose()?;
-        let on_change = self.end_or_on_change(match every {
+        let ending = self.ending(match every {
             _ if self.next.is("DURING") => "a query over a fixed interval takes no SINCE; leave it out",
             _ if self.next.is("WINDOW") => SINCE_OR_WINDOW,
             _ if self.next.is("ALIGNED") => "SINCE aligns results to its own times; leave ALIGNED out",
             None => "expected EVERY and a step, or the end of the query",
             Some(_) => "expected the end of the query",
         })?;
-        Ok(Timing { window, since: true, every, aligned: false, anchor, interval: None, on_change })
-    }
-
-    /// Reads the end of the query, and says whether that is `ON CHANGE`. The `advice` is for anything else.
-    fn end_or_on_change(&mut self, advice: &str) -> Result<bool, QueryError> {
-        if self.next.is("AS") {
-            return Err(
-                self.unexpected("AS OF follows a fixed interval, as in DURING '...' TO '...' AS OF '...'")
-            );
-        } else if !self.accept("ON") {
-            return self.end(advice).map(|()| false);
-        }
-        self.expect("CHANGE", "expected ON CHANGE")?;
-        self.end("expected the end of the query, since ON CHANGE comes last").map(|()| true)
+        Ok(Timing { window, since: true, every, aligned: false, anchor, interval: None, ending })
     }
 
     /// All that follows `DURING`.
@@ -106,9 +94,12 @@ impl Parser<'_> {
         let whole = Length { duration: Duration::from_nanos(end_ns - start_ns), place };
         let window = if self.accept("EVERY") { self.part(&whole)? } else { whole };
         self.read_as_of(end_ns)?;
-        self.end(match self.next.is("ON") {
-            true => "a fixed interval has one result for each part, and takes no ON CHANGE",
-            false => "expected the end of the query, or one EVERY and the length of the interval's parts",
+        self.end(match () {
+            () if self.next.is("ON") => {
+                "a fixed interval has one result for each part, and takes no ON CHANGE"
+            }
+            () if self.next.is("LATEST") => "a fixed interval gives every part, and takes no LATEST ONLY",
+            () => "expected the end of the query, or one EVERY and the length of the interval's parts",
         })?;
         // Windows that do not overlap need nothing kept for the next.
         let every = Some(window.clone());
@@ -119,7 +110,7 @@ impl Parser<'_> {
             aligned: false,
             anchor: None,
             interval: Some(start_ns..end_ns),
-            on_change: false,
+            ending: Ending::default(),
         })
     }
 
