@@ -48,6 +48,9 @@ def test_one_receipt_proves_every_part_and_none_may_be_missing(network: Network,
     for results in parts, [it.result for it in proven]:
         counts = [(it.end_ns, it.to_pandas()["count"][0]) for it in results]
         assert counts == [(end, len(window(trades, end, 0.2))) for end in ends]
+    frame = parts.to_pandas()
+    timed = list(zip(frame.index.astype("int64"), frame["count"], strict=True))
+    assert timed == [(end - 2 * 10**8, count) for end, count in counts]
     during = proven[0].query
     printed = subprocess.check_output([PROGRAM, "query", "--json", "--feed", network.feed, during])
     assert [

@@ -24,6 +24,13 @@ def table_frame(table: Table | PickledTable, floats: bool) -> pandas.DataFrame:
     return pandas.DataFrame(dict(zip(table.columns(), columns, strict=True)), copy=False)
 
 
+def parts_frame(parts: list[tuple[int, pandas.DataFrame]]) -> pandas.DataFrame:
+    """Each part is its first instant, in nanoseconds, and its frame."""
+    starts = numpy.array([start_ns for start_ns, _ in parts], "datetime64[ns]")
+    index = pandas.DatetimeIndex(starts.repeat([len(frame) for _, frame in parts]), tz="UTC", name="start")
+    return pandas.concat([frame for _, frame in parts]).set_axis(index)
+
+
 def tape_frame(tape: Tape, floats: bool) -> pandas.DataFrame:
     distinct, (seq, time, symbol, price, qty, side, ref, kind) = tape.columns(floats)
     table = numpy.fromiter(distinct, object, len(distinct))

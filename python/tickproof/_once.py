@@ -5,11 +5,24 @@ from __future__ import annotations
 import time
 from collections.abc import Sequence
 from datetime import datetime
-from typing import NamedTuple
+from typing import TYPE_CHECKING, NamedTuple
 
 from . import _native
 from ._client import Start, StrPath, Subscription, SubscriptionEnded, time_text
 from ._results import RESULTS, Aggregate, Result
+
+if TYPE_CHECKING:
+    import pandas
+
+
+class Parts(list[Result]):
+    """The results for the parts of an interval, oldest first."""
+
+    def to_pandas(self, *, floats: bool = False) -> pandas.DataFrame:
+        """Every part's frame in one. Its index, `start`, is the first instant of each row's part."""
+        from ._frames import parts_frame
+
+        return parts_frame([(part.start_ns, part.to_pandas(floats=floats)) for part in self])
 
 
 class IncompleteError(Exception):
@@ -71,13 +84,13 @@ def query_parts(
     datagrams: bool = True,
     unconfirmed: bool = False,
     accept_incomplete: bool = False,
-) -> list[Result]:
+) -> Parts:
     """Like `query`, for a text that ends with `EVERY` and a step: a result for each part of the interval.
 
     One receipt proves them all, and `timeout` is for all together.
     """
     options = _Options(record, relays, prefer, tls_ca, datagrams, unconfirmed)
-    return _ask(feed, query, start, end, timeout, options, accept_incomplete, in_parts=True)
+    return Parts(_ask(feed, query, start, end, timeout, options, accept_incomplete, in_parts=True))
 
 
 class _Options(NamedTuple):

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use tickproof_core::Sites;
 use tickproof_feed::Holder;
 use tickproof_feed::wire::endpoint;
+use tickproof_protocol::RelayList;
 
 use crate::addresses::{NodeAddresses, check_address, check_relay_address};
 use crate::files;
@@ -131,6 +132,11 @@ impl Topology {
         );
         ensure!(!self.all_witnesses().present.is_empty(), "a feed needs a witness");
         self.exchange.iter().try_for_each(NodeAddresses::check)?;
+        let (count, bytes) = (RelayList::MAX_RELAYS, RelayList::MAX_ADDRESS_BYTES);
+        ensure!(
+            self.relays.len() <= count && self.relays.iter().all(|address| address.len() <= bytes),
+            "`relays` holds {count} addresses of up to {bytes} bytes"
+        );
         let relays = self.relays.iter().map(String::as_str).chain(self.archive_address()).map(endpoint);
         self.relays.iter().try_for_each(|address| check_relay_address(address))?;
         self.archive_address().map(endpoint).into_iter().try_for_each(check_address)?;

@@ -107,7 +107,7 @@ fn validities(chain: &[CertificateDer<'_>]) -> Result<Vec<Validity>> {
     });
     let mut is_needed = true;
     let validities = path.take(chain.len()).enumerate().map(|(depth, certificate)| {
-        is_needed &= depth < 2 || !is_trusted(certificate);
+        is_needed &= depth == 0 || !is_trusted(certificate);
         Validity::of(certificate, is_needed)
     });
     Ok(validities.collect())

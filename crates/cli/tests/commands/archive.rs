@@ -303,6 +303,11 @@ fn off_loopback_a_topology_names_three_witnesses_with_an_archive() {
     beside_two("none").refuses("archive");
     beside_two("no").refuses("not an address");
     beside_two("tls://a.invalid:2").refuses("twice");
+    let too_many = (1..=2049).map(|port| format!("r.invalid:{port}")).collect::<Vec<_>>();
+    for relays in [too_many, vec![format!("wss://r.invalid/{}", "x".repeat(2000))]] {
+        let own = "archive = 'b.invalid:3'\nwitnesses = ['c.invalid:3', 'd.invalid:3']";
+        init(&format!("{own}\nrelays = {relays:?}")).refuses("holds 2048 addresses");
+    }
     let said = beside_two("b.invalid:3").succeeds().stdout();
     assert!(["archive.toml", "witness-0.toml", "witness-1.toml"].iter().all(|file| said.contains(file)));
 }

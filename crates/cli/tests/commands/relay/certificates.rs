@@ -71,7 +71,22 @@ fn an_expired_intermediate_is_a_fault_if_every_subscriber_needs_it() {
 }
 
 #[test]
-fn so_is_an_expired_certificate_above_the_issuers() {
+fn an_expired_cross_signature_of_a_trusted_issuer_is_no_fault() {
+    let (network, key) = (Network::start(1), KeyPair::generate().unwrap());
+    let write = |file, pem: String| fs::write(network.dir().join(file), pem).unwrap();
+    write("key.pem", key.serialize_pem());
+    write("chain.pem", issue(&key, "own", "root", 2100) + &issue(&key, "root", "old root", 2001));
+    write("roots.pem", authority("root", 4000).self_signed(&key).unwrap().pem());
+    let mut command = Command::new(PROGRAM);
+    command.env("SSL_CERT_FILE", "roots.pem");
+    let relay = OwnRelay::start_by(command, &network, "127.0.0.1", &FLAGS);
+    relay.wait_for_log("needs attention: an intermediate certificate of its TLS chain has expired");
+    assert_eq!(relay.metric("certificate_end_seconds"), 4_102_444_800.0);
+    relay.wait_for_page("/readyz", "\r\nready");
+}
+
+#[test]
+fn an_expired_certificate_above_the_issuers_is_a_fault() {
     let (network, key) = (Network::start(1), KeyPair::generate().unwrap());
     let write_chain = |last_year| {
         let chain = [("own", "lower", 4000), ("lower", "upper", 4000), ("upper", "root", last_year)];
