@@ -7,7 +7,7 @@ use jiff::Timestamp;
 use parking_lot::Mutex;
 use tickproof_delivery::relay::Gate;
 use tickproof_protocol::RelayList;
-use tickproof_tokens::{Accounts, Issuers};
+use tickproof_tokens::{Accounts, Issuers, wall_clock};
 
 use crate::Config;
 
@@ -34,6 +34,7 @@ impl Tokens {
             access: list.closed.as_deref()?.clone(),
             address: config.credentials.as_ref().map(|it| it.address().into()),
             accounts: self.accounts.clone(),
+            clock: Box::new(wall_clock),
         }))
     }
 

@@ -48,6 +48,8 @@ pub struct User {
     pub drift: f64,
     /// Whether it withholds the echoes of marked datagrams.
     pub is_mute: bool,
+    /// Where it gets its tokens.
+    pub fetch: Option<Fetch>,
     activity: Activity,
     /// Whether it has always been running and reading.
     pub(crate) attentive: bool,
@@ -61,6 +63,9 @@ pub struct User {
     due_at: Duration,
     connected_at: Option<Duration>,
 }
+
+/// Gives a subscriber's next token at a true time, or says why there is none.
+type Fetch = Box<dyn FnMut(Duration) -> Result<String, String> + Send>;
 
 /// A query, and what came of it.
 pub struct Asked {
@@ -123,6 +128,7 @@ impl User {
             origin: Duration::from_millis(123_456),
             drift: 0.0,
             is_mute: false,
+            fetch: None,
             activity: Activity::Reading,
             attentive: true,
             number,
@@ -188,6 +194,10 @@ impl User {
                 && let Some(event) = self.subscriber.poll_event(now)
             {
                 self.note(event, net.now());
+            }
+            if let Some(fetch) = self.fetch.as_mut().filter(|_| self.subscriber.poll_token()) {
+                self.subscriber.handle_token(fetch(net.now()).as_deref().map_err(String::as_str), now);
+                continue;
             }
             while let Some(action) = self.subscriber.poll_action() {
                 self.act(action, prompted, net);

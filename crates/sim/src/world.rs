@@ -1,6 +1,7 @@
 //! Joins the exchange, the relays and the subscribers by the network, and lets time pass.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::time::Duration;
 
 use tickproof_core::{Keyring, SignatureCache, Site};
@@ -36,6 +37,10 @@ pub struct World {
     pub users: Vec<User>,
     /// For the next subscribers. At first they try every relay in order.
     pub options: Options,
+    /// Sees each of the next subscribers before it has a query.
+    pub on_join: Option<fn(&mut World, usize)>,
+    /// The true time in nanoseconds, for what cannot reach the world.
+    pub clock: Arc<AtomicI64>,
     /// For whoever stages the run.
     pub random: Random,
     /// At the start of each epoch, the packets that had been sent in either direction.
@@ -70,6 +75,8 @@ impl World {
             relays,
             users: Vec::new(),
             options,
+            on_join: None,
+            clock: Arc::default(),
             random,
             packets: vec![0],
             are_browsers: false,
@@ -107,6 +114,7 @@ impl World {
         let (user, seed) = (self.net.add_access(), std::array::from_fn(|_| self.random.word() as u8));
         self.net.accesses[user].is_browser = self.are_browsers;
         self.users.push(User::new(user, Subscriber::new(self.options.clone(), seed)));
+        self.on_join.inspect(|equip| equip(self, user));
         queries.iter().for_each(|query| _ = self.subscribe(user, query.as_ref(), Start::Now));
         user
     }
@@ -163,9 +171,10 @@ impl World {
 
     /// Lets this many milliseconds pass.
     pub fn run(&mut self, milliseconds: u64) {
-        let Self { net, exchange, relays, users, packets, .. } = self;
+        let Self { net, exchange, relays, users, packets, clock, .. } = self;
         relays.iter_mut().for_each(Relay::obey);
         for _ in 0..milliseconds {
+            clock.store(tickproof_core::nanos(net.now()), Relaxed);
             let end = exchange.end();
             exchange.step(net.now());
             if exchange.end() > end {

@@ -1,6 +1,7 @@
 //! What a token says.
 
 use std::num::NonZeroU64;
+use std::time::{Duration, UNIX_EPOCH};
 
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
@@ -90,13 +91,14 @@ pub enum TokenError {
 }
 
 impl Claims {
-    /// Those of a token without limits, which lasts until `expires_s` after 1970.
-    pub fn new(feed: &Feed, issuer: &str, holder: &str, key: &PublicKey, expires_s: u64) -> Self {
+    /// Those of a token without limits, which lasts for at least `life` from now.
+    pub fn new(feed: &Feed, issuer: &str, holder: &str, key: &PublicKey, life: Duration) -> Self {
+        let expires = UNIX_EPOCH.elapsed().unwrap_or_default().saturating_add(life);
         Self {
             iss: issuer.into(),
             sub: holder.into(),
             aud: Audience::One(hex::encode(feed.id.0)),
-            exp: expires_s.into(),
+            exp: expires.as_secs().saturating_add(1).into(),
             nbf: None,
             cnf: Confirmation { jwk: Jwk::public(key) },
             max_queries: None,

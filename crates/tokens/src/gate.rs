@@ -20,11 +20,18 @@ pub struct Issuers {
     pub address: Option<String>,
     /// Outlives the list.
     pub accounts: Arc<Accounts>,
+    /// Gives the time since 1970, as [`wall_clock`] does.
+    pub clock: Box<dyn Fn() -> Nanos + Send + Sync>,
+}
+
+/// The system's time since 1970.
+pub fn wall_clock() -> Nanos {
+    UNIX_EPOCH.elapsed().map_or(0, nanos)
 }
 
 impl Gate for Issuers {
     fn now(&self) -> Nanos {
-        UNIX_EPOCH.elapsed().map_or(0, nanos)
+        (self.clock)()
     }
 
     fn admit(&self, show: &Show<'_>) -> Result<Grant, String> {
@@ -77,11 +84,23 @@ mod tests {
         let feed = Feed { id: Digest([9; 32]), root_key: PublicKey::of(&ROOT), genesis_ns: 0, epoch_ns: 1 };
         let issuers = [("broker".into(), PublicKey::of(&BROKER))].into();
         let access = Access { members_key: PublicKey::of(&[4; 32]), issuers };
-        Issuers { feed, access, address: Some("a:1".into()), accounts: Arc::default() }
+        Issuers {
+            feed,
+            access,
+            address: Some("a:1".into()),
+            accounts: Arc::default(),
+            clock: Box::new(wall_clock),
+        }
     }
 
     fn token(signer: &[u8; 32], changes: Value) -> String {
-        let claims = Claims::new(&gate().feed, "broker", "alice", &PublicKey::of(&ALICE), 1 << 32);
+        let claims = Claims::new(
+            &gate().feed,
+            "broker",
+            "alice",
+            &PublicKey::of(&ALICE),
+            std::time::Duration::from_secs(3600),
+        );
         let mut claims = serde_json::to_value(claims).unwrap();
         claims.as_object_mut().unwrap().extend(changes.as_object().unwrap().clone());
         jwt::sign(&claims, &SecretKey::new(signer))

@@ -11,5 +11,5 @@ mod jwt;
 
 pub use accounts::Accounts;
 pub use claims::{Claims, Confirmation, OPERATOR, TokenError};
-pub use gate::Issuers;
+pub use gate::{Issuers, wall_clock};
 pub use jwk::{Jwk, KeyError, key_text, load_key, read_public_key};

@@ -66,6 +66,7 @@ pub(super) struct Passes {
     turned_at: Nanos,
     checks: TokenBucket,
     failures: TokenBucket,
+    pub checked: u64,
 }
 
 impl Passes {
@@ -103,6 +104,7 @@ impl Passes {
         else {
             return Err(Declined::busy("this relay has too many tokens to check"));
         };
+        self.checked += 1;
         let grant = gate.admit(show).map_err(|reason| {
             self.failures.try_spend(FAILURES, 1.0, now);
             if self.have_failed.len() < MAX_REMEMBERED {

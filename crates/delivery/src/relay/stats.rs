@@ -23,6 +23,8 @@ pub struct Stats {
     pub refused: u64,
     /// Strangers that were not answered, or only told to ask later.
     pub ignored: u64,
+    /// Tokens that were checked. One that comes again is not.
+    pub tokens: u64,
     /// Leases that are open now.
     pub leases: usize,
     /// Idle connections that subscribers keep in case their own relays fail.

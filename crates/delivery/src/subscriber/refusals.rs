@@ -73,6 +73,7 @@ impl Subscriber {
             None if origin.transport == Transport::Stream => self.end_stream(origin.contact, &said, now),
             None => self.leave(origin.contact, &said, now),
         }
+        let refusal = self.weigh(query, refusal, now);
         refused.into_iter().for_each(|query| self.note_refusal(query, &relay, refusal, reason, now));
         Effect::Useful
     }

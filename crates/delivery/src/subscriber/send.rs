@@ -33,6 +33,7 @@ impl Room {
 impl Subscriber {
     /// Asks a relay other than home for its queries.
     pub(super) fn ask(&mut self, contact: usize, now: Nanos) {
+        self.show(contact, self.contacts[contact].link.transport(), now);
         if self.contacts[contact].link.transport() == Transport::Stream
             || self.contacts[contact].link.has_stream()
         {

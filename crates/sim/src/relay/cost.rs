@@ -18,6 +18,8 @@ pub const HANDSHAKE: Duration = Duration::from_micros(200);
 /// Opening a lease, and reading each of its queries and finding their lanes.
 pub const LEASE: Duration = Duration::from_micros(9);
 pub const QUERY: Duration = Duration::from_micros(6);
+/// Checking a token, which is two signatures. See `journal/tokens.md`.
+pub const TOKEN: Duration = Duration::from_micros(110);
 /// Passing a nonce upstream, and its proof back.
 pub const NONCE: Duration = Duration::from_micros(10);
 /// An update or a catch-up on the live thread, beside its packets, and each kilobyte that is sent.

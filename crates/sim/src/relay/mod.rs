@@ -48,6 +48,8 @@ pub struct Relay {
     pub nonces: usize,
     number: usize,
     process: Option<Process>,
+    /// On a closed feed, its judge of tokens.
+    gate: Option<Arc<dyn relay::Gate>>,
     orders: Arc<Orders>,
     /// The copy of `conduct` that its source of evidence reads.
     shared: Arc<Mutex<Conduct>>,
@@ -68,6 +70,7 @@ impl Relay {
             nonces: 0,
             number,
             process: None,
+            gate: None,
             orders: Arc::default(),
             shared: Arc::default(),
             has_lied: false,
@@ -106,6 +109,13 @@ impl Relay {
         let seed = std::array::from_fn(|_| random.word() as u8);
         let config = relay::Config { feed, limits: self.limits, census: Arc::default(), seed };
         self.process = Some(Process::new(relay::Relay::new(config, source, nanos(now))));
+        self.gate.clone().into_iter().for_each(|gate| self.set_gate(gate));
+    }
+
+    /// Has it serve a closed feed, in this process and the next.
+    pub fn set_gate(&mut self, gate: Arc<dyn relay::Gate>) {
+        self.process.iter_mut().for_each(|process| process.machine.set_gate(Some(gate.clone())));
+        self.gate = Some(gate);
     }
 
     pub(crate) fn stop(&mut self) {

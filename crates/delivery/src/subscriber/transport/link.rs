@@ -141,6 +141,10 @@ impl Link {
 
 /// The lease by datagram.
 impl Link {
+    pub fn tag(&self) -> Tag {
+        self.tag
+    }
+
     pub fn has_tag(&self, tag: Tag) -> bool {
         self.tag == tag
     }
