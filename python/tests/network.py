@@ -2,16 +2,13 @@
 
 from __future__ import annotations
 
-import atexit
 import csv
 import json
 import os
-import re
-import socket
 import subprocess
 import tempfile
 from collections.abc import Iterator, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from decimal import Decimal
 from pathlib import Path
 from typing import Any
@@ -19,13 +16,6 @@ from typing import Any
 from tickproof import Trade
 
 PROGRAM = os.environ.get("TICKPROOF", "tickproof")
-
-
-def reserve_ports(folder: Path) -> None:
-    """Keeps other clusters off a stopped one's ports as `up` does, by the odd port above each."""
-    for port in re.findall(r"127\.0\.0\.1:(\d+)", (folder / "cluster.toml").read_text()):
-        with suppress(OSError):  # An earlier stop has reserved it.
-            atexit.register(socket.create_server(("127.0.0.1", int(port) | 1)).close)
 
 
 class Network:
@@ -46,7 +36,6 @@ class Network:
                 yield cls(folder)
             finally:
                 process.terminate()
-        reserve_ports(folder)
 
     def publish(self, rows: Sequence[tuple[str, str, str, Any, str | None]], *flags: str) -> list[Trade]:
         """Publishes rows of symbol, price, qty, side and ref, and returns the trades that they became."""

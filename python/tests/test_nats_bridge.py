@@ -110,8 +110,11 @@ class Engine:
 
 class Venue:
     def __init__(self, network: Network, stack: ExitStack) -> None:
-        with socket.create_server(("127.0.0.1", 0)) as free:
-            port = free.getsockname()[1]
+        # It never listens, and keeps others off the port while the broker is down.
+        held = stack.enter_context(socket.socket())
+        held.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        held.bind(("127.0.0.1", 0))
+        port = held.getsockname()[1]
         self.network, self._stack, url = network, stack, f"nats://127.0.0.1:{port}"
         self.operate("progress", "enable")
         self.operate("progress", "require", "first")

@@ -1,8 +1,7 @@
-use std::net::TcpListener;
 use std::time::{Duration, SystemTime};
 
 use rustix::process::Signal;
-use tickproof_lab::cluster::Node;
+use tickproof_lab::cluster::{Node, Ports};
 
 use crate::support::{Network, tickproof, wait_until};
 
@@ -219,7 +218,8 @@ fn parts_that_ran_apart_merge_into_one_report_with_a_fault_from_outside() {
     std::fs::write(network.dir().join("small.toml"), WORKLOAD).unwrap();
     let now_s = || SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs();
     let start_s = now_s() + 6;
-    let ledger = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let mut ports = Ports::new(None);
+    let ledger = ports.take().unwrap();
     let bench = |words: &str| network.run(&format!("bench {words}").split(' ').collect::<Vec<_>>());
     let play = |part: &str, rest: String| {
         bench(&format!("{part} small.toml --feed feed.toml --start {start_s} {rest}"))

@@ -9,6 +9,7 @@ use std::time::{Duration, SystemTime};
 use serde_json::Value;
 use tickproof_core::evidence::{Bundle, Claim, split_frame};
 use tickproof_core::{Epoch, FeedFile};
+use tickproof_lab::cluster::Ports;
 use tickproof_protocol::{Datagram, Fragment, Reply};
 
 use crate::support::Network;
@@ -99,7 +100,8 @@ fn one_false_bit_for_any_one_subscriber_fails_the_run_and_each_has_its_own_addre
     let network = Network::start(1);
     std::fs::write(network.dir().join("small.toml"), WORKLOAD).unwrap();
     let start_s = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 5;
-    let ledger = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let mut ports = Ports::new(None);
+    let ledger = ports.take().unwrap();
     let bench = |words: String| network.run(&format!("bench {words}").split(' ').collect::<Vec<_>>());
     let run = format!("small.toml --start {start_s}");
     let _load =

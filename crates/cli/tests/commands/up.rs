@@ -4,7 +4,7 @@ use std::path::Path;
 use std::process::Command;
 
 use rustix::process::{Pid, Signal, kill_process, test_kill_process};
-use tickproof_lab::cluster::NodeInfo;
+use tickproof_lab::cluster::{NodeInfo, Ports};
 
 use crate::support::{Ledger, Run, tickproof, wait_until, watch};
 
@@ -76,6 +76,18 @@ fn a_dead_node_stays_dead_until_its_argv_is_run() {
     });
     ledger.check_watch(&mut watch(dir.path(), &[], &[]));
     assert!(cluster.is_running());
+}
+
+#[test]
+fn nobody_draws_the_ports_of_a_stopped_cluster() {
+    let dir = tempfile::tempdir().unwrap();
+    let (cluster, nodes) = up(dir.path(), &[]);
+    cluster.killed();
+    wait_until("every node has gone", || nodes.iter().all(|node| TcpListener::bind(&node.address).is_ok()));
+    for _ in 0..10_000 {
+        let drawn = Ports::new(None).take().unwrap();
+        assert!(nodes.iter().all(|node| node.address != drawn), "{drawn} was drawn again");
+    }
 }
 
 #[test]

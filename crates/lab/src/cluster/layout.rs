@@ -11,7 +11,7 @@ use tickproof_exchange::{NodeAddresses, NodeFiles, Topology};
 use super::ports::Ports;
 use super::{Spec, region_of, replace_file};
 
-const FILE: &str = "cluster.toml";
+pub(super) const FILE: &str = "cluster.toml";
 
 /// The name of the witness that is the archive.
 pub(super) const ARCHIVE: &str = "archive";

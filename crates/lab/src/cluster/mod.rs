@@ -91,7 +91,7 @@ impl Cluster {
         let lock = File::create(dir.join("cluster.lock"))?;
         lock.try_lock().map_err(|_| anyhow!("the cluster in {} is already running", dir.display()))?;
 
-        let mut ports = Ports::new(spec.base_port);
+        let mut ports = Ports::new(spec.base_port).kept_in(dir.join(layout::FILE));
         let mut layout = match Layout::load(&dir)? {
             Some(layout) => {
                 layout.reserve(&mut ports);

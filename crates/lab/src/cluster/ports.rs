@@ -1,10 +1,15 @@
 //! Loopback ports that stay a cluster's own while its nodes are down.
 //!
-//! Nodes get even ports, and the cluster listens on the odd one above each. Another cluster that draws the
-//! same pair fails to bind that, even when the node has not started or has been killed.
+//! Nodes get even ports, and whoever drew one listens on the odd one above it. Anybody else who draws the same pair
+//! fails to bind that, even when the node has not started or has been killed.
+//!
+//! A cluster's folder outlives that listener, and may be started again. So each of its ports also gets a link to the
+//! folder's layout, and is not drawn for as long as that file names it.
 
+use std::fs;
 use std::net::{Ipv4Addr, TcpListener, UdpSocket};
 use std::ops::Range;
+use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
 
@@ -20,12 +25,19 @@ pub struct Ports {
     /// With a base port, the next in the row.
     next: Option<u32>,
     guards: Vec<TcpListener>,
+    /// The file in which its addresses are going to be kept, if any.
+    layout: Option<PathBuf>,
 }
 
 impl Ports {
     /// Consecutive ports from `base`, which are not reserved, or else free ones drawn at random.
     pub fn new(base: Option<u16>) -> Self {
-        Self { next: base.map(u32::from), guards: Vec::new() }
+        Self { next: base.map(u32::from), guards: Vec::new(), layout: None }
+    }
+
+    /// Has drawn ports stay reserved for as long as the file `layout` names them.
+    pub(super) fn kept_in(self, layout: PathBuf) -> Self {
+        Self { layout: Some(layout), ..self }
     }
 
     /// An address on which nothing listens.
@@ -50,22 +62,46 @@ impl Ports {
 
     /// Reserves an address that an earlier run drew, as far as that is still possible.
     pub(super) fn keep(&mut self, address: &str) {
-        let port = address.rsplit(':').next().and_then(|port| port.parse::<u16>().ok());
-        self.guards.extend(port.and_then(|port| TcpListener::bind((Ipv4Addr::LOCALHOST, port | 1)).ok()));
+        if let Some(port) = address.rsplit(':').next().and_then(|port| port.parse::<u16>().ok())
+            && let Ok(guard) = TcpListener::bind((Ipv4Addr::LOCALHOST, port | 1))
+        {
+            self.reserve(port, guard);
+        }
+    }
+
+    /// A cluster still runs where the link cannot be written.
+    fn reserve(&mut self, port: u16, guard: TcpListener) {
+        self.guards.push(guard);
+        if let Some(layout) = &self.layout {
+            let link = links().join(port.to_string());
+            let _ =
+                (fs::create_dir(links()), fs::remove_file(&link), std::os::unix::fs::symlink(layout, &link));
+        }
     }
 
     fn draw(&mut self) -> Result<u16> {
         for _ in 0..ATTEMPTS {
             let port = 2 * rand::random_range(PAIRS);
             if let Ok(guard) = TcpListener::bind((Ipv4Addr::LOCALHOST, port | 1))
+                && !is_kept(port)
                 && check_free(port).is_ok()
             {
-                self.guards.push(guard);
+                self.reserve(port, guard);
                 return Ok(port);
             }
         }
         bail!("found no free port on {}", Ipv4Addr::LOCALHOST)
     }
+}
+
+/// The folder of the links. It does not follow `TMPDIR`, since programs that differ in that still share their ports.
+fn links() -> PathBuf {
+    format!("/tmp/tickproof-ports-{}", rustix::process::getuid().as_raw()).into()
+}
+
+/// Whether some cluster's layout still names a port.
+fn is_kept(port: u16) -> bool {
+    fs::read_to_string(links().join(port.to_string())).is_ok_and(|text| text.contains(&format!(":{port}\"")))
 }
 
 /// Relays use one number for both TCP and UDP.

@@ -11,6 +11,7 @@ use tickproof_core::{Digest, Epoch, FeedFile, Keyring, Seq, Subscription, Trade}
 use tickproof_exchange::{Host, Node, NodeAddresses, NodeFile, Operator, Options, RealHost, Topology};
 use tickproof_feed::{Config, Credentials, Follower, Holder};
 use tickproof_forest::{PAGE_EPOCHS, Prover, Stream, View};
+use tickproof_lab::cluster::Ports;
 use tickproof_lab::oracle::Oracle;
 use tickproof_publisher::{Publisher, PublisherFile, Start, TradeBatch};
 use tokio::sync::watch;
@@ -129,7 +130,8 @@ async fn reopen(dir: &Path) {
     let mut acknowledged: Vec<Acknowledged> = serde_json::from_str(&read("acknowledged.json")).unwrap();
     let mut file = NodeFile::load(&dir.join("node.toml")).unwrap();
     let upstream = read("feed.toml").parse::<FeedFile>().unwrap().upstreams.remove(0);
-    let feed_address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
+    let mut ports = Ports::new(None);
+    let feed_address = ports.take().unwrap();
     fs::write(dir.join("feed.toml"), read("feed.toml").replace(&upstream, &feed_address)).unwrap();
     (file.addresses.listen, file.addresses.feed_listen) = (Some("127.0.0.1:0".into()), Some(feed_address));
     // Without the root key no witness can be named, so the node replays its log and signs only what its files have.
