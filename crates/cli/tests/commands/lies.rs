@@ -57,6 +57,19 @@ modes! {
     #[ignore = "long"] any
 }
 
+/// These two also show that a scene's queries are proven by quotes and by movers.
+#[test]
+#[ignore = "long"]
+fn false_quote() {
+    is_caught(Mode::FalseQuote);
+}
+
+#[test]
+#[ignore = "long"]
+fn false_movers() {
+    is_caught(Mode::FalseMovers);
+}
+
 #[test]
 #[ignore = "long"]
 fn the_only_relay_starts_lying_on_an_open_connection_and_then_stops() {

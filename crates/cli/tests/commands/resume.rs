@@ -17,7 +17,7 @@ use tickproof_lab::market::Random;
 use crate::support::{Ledger, Network, PROGRAM, QUERIES, Run, Scene, results, wait_until};
 
 /// Each query's epochs between results.
-const STEPS: [u64; 4] = [1, 1, 5, 2];
+const STEPS: [u64; QUERIES.len()] = [1, 1, 5, 2, 1, 1];
 const KILLS: usize = 30;
 
 pub fn watch(network: &Network, flags: &[&str]) -> Command {
@@ -108,7 +108,7 @@ fn plain_lines_come_out_whole_and_once_through_power_cuts() {
         assert!(lines.iter().all(|line| line.starts_with(&format!("epoch={epoch} "))), "{lines:?}");
         assert!(lines[0].ends_with(&format!(" added={}", lines.len() - 1)), "{lines:?}");
     }
-    for query in [0, 2, 3] {
+    for query in [0, 2, 3, 4] {
         let printed = lines_of(&text, query);
         let count = printed.chunk_by(|a, b| a.split(' ').next() == b.split(' ').next()).count().to_string();
         let args = ["watch", "--feed", "feed.toml", "--from", "0", "--count", &count, QUERIES[query]];
@@ -139,7 +139,7 @@ fn a_reader_that_names_what_it_kept_gets_each_result_once() {
         child.wait().unwrap();
     }
     assert_each_once(&kept);
-    network.watch(&[0], &["--after", "4=7"]).refuses("no query 4");
+    network.watch(&[0], &["--after", "6=7"]).refuses("no query 6");
 }
 
 #[test]
@@ -183,9 +183,10 @@ fn a_cursor_holds_the_place_of_a_first_result_that_was_not_acknowledged() {
 fn a_pipe_or_a_socket_never_moves_a_cursor() {
     let network = Network::start(1);
     let after =
-        ["--cursor", "place", "--count", "3", "--after=0=4", "--after=1=4", "--after=2=0", "--after=3=4"];
+        "--cursor place --count 3 --after=0=4 --after=1=4 --after=2=0 --after=3=4 --after=4=4 --after=5=4";
+    let after = Vec::from_iter(after.split(' '));
     for remedy in ["--exec CMD", "--output FILE", "--after QUERY=EPOCH"] {
-        network.watch(&[0], &after[..7]).refuses(remedy);
+        network.watch(&[0], &after[..after.len() - 1]).refuses(remedy);
     }
     let (socket, _reader) = UnixStream::pair().unwrap();
     assert_eq!(

@@ -54,10 +54,10 @@ fn readers_that_join_late_and_resume_anywhere_get_each_exact_result_once_from_sh
     let ledger = Ledger::new(network.dir(), 20_000);
     let publisher = ledger.publish(&["--rate", "400", "trades.csv"]);
     ledger.wait_for_more();
-    let read = |desk: &mut [Reply; 4], count| {
+    let read = |desk: &mut [Reply; QUERIES.len()], count| {
         desk.iter_mut().for_each(|reply| (0..count).for_each(|_| _ = reply.result()))
     };
-    let resume = |desk: &mut [Reply; 4], server: &Server| {
+    let resume = |desk: &mut [Reply; QUERIES.len()], server: &Server| {
         for (reply, query) in desk.iter_mut().zip(QUERIES) {
             reply.events = std::mem::replace(reply, server.resume(query, &reply.last_id)).events;
         }
@@ -69,7 +69,7 @@ fn readers_that_join_late_and_resume_anywhere_get_each_exact_result_once_from_sh
     let mut late =
         QUERIES.map(|query| first.watch(&query.replace("SELECT", " select ").replace("1h", "60m")));
     read(&mut late, 2);
-    first.wait_for("subscriptions", 4);
+    first.wait_for("subscriptions", QUERIES.len() as u64);
     resume(&mut early, &first);
 
     first.run.killed();
@@ -77,8 +77,8 @@ fn readers_that_join_late_and_resume_anywhere_get_each_exact_result_once_from_sh
     let mut desks = [late, early];
     desks.iter_mut().for_each(|desk| resume(desk, &second));
     desks.iter_mut().flatten().for_each(|reply| _ = reply.until(|event| event["fresh"] == true));
-    second.wait_for("subscriptions", 4);
-    assert_eq!(second.metric("readers"), 8);
+    second.wait_for("subscriptions", QUERIES.len() as u64);
+    assert_eq!(second.metric("readers"), 2 * QUERIES.len() as u64);
     let from_genesis = QUERIES.map(|query| second.get(&(target("/watch", query) + "&from=0")));
 
     publisher.killed();

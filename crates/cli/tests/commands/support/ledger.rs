@@ -12,12 +12,19 @@ use tickproof_lab::oracle::{Cell, Oracle, Outcome};
 use super::{Run, tickproof, wait_until};
 
 /// One of each way to prove a result. The first counts every trade, so none can be lost or doubled unseen.
-pub const QUERIES: [&str; 4] = [
+/// Quotes prove the list of symbols, and movers prove the alert while its symbol is calm.
+pub const QUERIES: [&str; 6] = [
     "SELECT count, volume, turnover FROM trades WINDOW 1h",
     "SELECT * FROM trades WHERE symbol = 'COPPER' AND price > 9100 WINDOW 2s",
     "SELECT symbol, vwap FROM trades GROUP BY symbol WINDOW 3s EVERY 500ms",
     "SELECT open, high, low, close FROM trades WHERE qty >= 2 AND side = 'buy' WINDOW 1s EVERY 200ms",
+    "SELECT symbol, open, high, low, last, prev_close, volume FROM trades WHERE symbol IN ('GOLD', 'TIN') \
+     GROUP BY symbol SINCE '00:00 UTC'",
+    "SELECT * FROM trades WHERE symbol = 'TIN' AND price < 9000 WINDOW 2s",
 ];
+
+/// One row in so many sets off the alert. At a scene's rate that leaves movers half of the time.
+const PLUNGE_ROWS: usize = 4000;
 
 /// The only publisher of a cluster. Its files are `trades.csv` and `acks.jsonl` in the cluster's folder.
 pub struct Ledger {
@@ -42,7 +49,10 @@ impl Ledger {
             reference: format!("row {row}").into(),
         });
         let feed = fs::read_to_string(dir.join("feed.toml")).unwrap().parse::<FeedFile>().unwrap().feed;
-        let ledger = Self { dir: dir.into(), feed, rows: rows.collect() };
+        let mut ledger = Self { dir: dir.into(), feed, rows: rows.collect() };
+        for row in ledger.rows.iter_mut().skip(PLUNGE_ROWS / 2).step_by(PLUNGE_ROWS) {
+            (row.symbol, row.price) = ("TIN".into(), Price(8_900_000_000_000));
+        }
         fs::write(dir.join("trades.csv"), ledger.csv(ledger.rows.len())).unwrap();
         ledger
     }
