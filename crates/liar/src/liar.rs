@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::fast::FixedState;
+use parking_lot::Mutex;
 use rand::prelude::*;
 use tickproof_core::evidence::split_frame;
 use tickproof_core::proof::plan::Plan;
@@ -20,7 +21,8 @@ use crate::graft::{graft, proof_of};
 use crate::hiding::hide_lapses;
 use crate::packing::false_packing;
 use crate::quoted::{false_movers, false_quote};
-use crate::{Doctor, Mode, Orders, Victim};
+use crate::stock::Stock;
+use crate::{Mode, Orders, Victim};
 
 /// How long each subscription is served honestly, so that the lie comes in mid-stream.
 const HONEST_FOR: Duration = Duration::from_secs(1);
@@ -39,9 +41,6 @@ const PACKING: Packing = Packing { budget_bytes: 16 << 10, delegation: false };
 /// No subscriber has a query with this id.
 const NOBODYS_ID: u32 = u32::MAX >> 1;
 
-/// Bundles, each with the id of its query.
-type ById = Vec<(u32, Vec<u8>)>;
-
 /// Makes a relay's thread lie as its [`Orders`] say.
 pub struct Liar {
     orders: Arc<Orders>,
@@ -51,11 +50,7 @@ pub struct Liar {
     /// The newest last.
     views: VecDeque<Arc<View>>,
     first_list: Option<RelayList>,
-    doctor: Doctor,
-    /// Those whose next update is to be doctored, so that all who are due in an epoch share one fork.
-    victims: Vec<Victim>,
-    /// Doctored bundles. They are kept for a while, since a subscriber asks again.
-    doctored: foldhash::HashMap<(Arc<Plan>, Cursor), ById>,
+    stock: Arc<Mutex<Stock>>,
     /// By [`Self::name`], when each subscription that was lied to first came, and when it was last lied to.
     deceived: foldhash::HashMap<u64, (Epoch, Epoch)>,
     /// Whether the replies that are about to leave are to say that the feed is late.
@@ -74,15 +69,18 @@ impl Liar {
             since: Epoch(0),
             views: VecDeque::new(),
             first_list: None,
-            doctor: Doctor::new(seed),
-            victims: Vec::new(),
-            doctored: Default::default(),
+            stock: Arc::new(Stock::new(seed).into()),
             deceived: Default::default(),
             owes_excuse: false,
             prover: Prover::default(),
             seed,
             random: StdRng::seed_from_u64(seed),
         }
+    }
+
+    /// A liar for another thread of the same relay. The two share their forks.
+    pub fn colleague(&self, seed: u64) -> Self {
+        Self { stock: self.stock.clone(), ..Self::new(self.orders.clone(), seed) }
     }
 
     fn end(&self) -> Epoch {
@@ -167,7 +165,8 @@ impl Liar {
                 return if is_bare { Some(noise) } else { graft(honest, &noise) };
             }
             _ => {
-                let lies = self.doctored.get(&(Arc::new(stream.plan().clone()), before))?;
+                let stock = self.stock.lock();
+                let lies = stock.lies(stream.plan(), before)?;
                 return lies.iter().find(|(other, _)| *other == id).map(|(_, lie)| lie.clone());
             }
         };
@@ -181,25 +180,14 @@ impl Tamper for Liar {
         let (mode, end) = (self.orders.mode(), view.end());
         if mode != self.mode {
             (self.mode, self.since) = (mode, end);
-            self.victims.clear();
-            self.doctored.clear();
         }
         self.views.push_back(view.clone());
         self.views.drain(..self.views.len().saturating_sub(self.epochs(MEMORY) as usize));
-        self.doctor.observe(view.clone());
         let (oldest, recall) = (self.views[0].end().0, self.epochs(RECALL));
         if end.0.is_multiple_of(self.epochs(MEMORY)) {
             self.deceived.retain(|_, (_, lied)| lied.0 + recall > end.0);
         }
-        self.doctored.retain(|(plan, cursor), _| cursor.known.0 + plan.step >= oldest);
-        let due: Vec<_> = self.victims.extract_if(.., |victim| victim.to <= end).collect();
-        if !due.is_empty() {
-            for (Victim { id, plan, cursor, .. }, lie) in due.iter().zip(self.doctor.lies(&due)) {
-                lie.into_iter().for_each(|lie| {
-                    self.doctored.entry((plan.clone(), *cursor)).or_default().push((*id, lie))
-                });
-            }
-        }
+        self.stock.lock().observe(view, mode, oldest);
     }
 
     fn observe_list(&mut self, list: &RelayList) {
@@ -215,8 +203,7 @@ impl Tamper for Liar {
 
     fn takes(&self, stream: &Stream, opened: Epoch) -> bool {
         self.lie_for(stream, opened, self.end()).is_some_and(|mode| {
-            !mode.is_doctored()
-                || self.doctored.contains_key(&(Arc::new(stream.plan().clone()), stream.cursor()))
+            !mode.is_doctored() || self.stock.lock().lies(stream.plan(), stream.cursor()).is_some()
         })
     }
 
@@ -258,7 +245,8 @@ impl Tamper for Liar {
         if let Some(mode) =
             self.lie_for(stream, opened, to).filter(|mode| mode.is_doctored() && to > self.end())
         {
-            self.victims.push(Victim { mode, id, plan: Arc::new(stream.plan().clone()), cursor, to });
+            let plan = Arc::new(stream.plan().clone());
+            self.stock.lock().victims.push(Victim { mode, id, plan, cursor, to });
         }
     }
 

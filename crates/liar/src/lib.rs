@@ -9,6 +9,7 @@ mod mode;
 mod orders;
 mod packing;
 mod quoted;
+mod stock;
 
 pub use doctor::{Doctor, Victim};
 pub use liar::Liar;

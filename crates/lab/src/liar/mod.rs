@@ -30,8 +30,8 @@ impl Liar {
         let (orders, mut obeying) = (Arc::new(Orders::default()), JoinSet::new());
         orders.set(orders::read_orders(&file)?);
         obeying.spawn(obey(orders.clone(), file));
-        config.tamper =
-            Some(Arc::new(move || Box::new(tickproof_liar::Liar::new(orders.clone(), rand::random()))));
+        let first = parking_lot::Mutex::new(tickproof_liar::Liar::new(orders, rand::random()));
+        config.tamper = Some(Arc::new(move || Box::new(first.lock().colleague(rand::random()))));
         Ok(Self { relay: Relay::start(config, listener)?, _obeying: obeying })
     }
 
