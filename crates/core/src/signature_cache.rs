@@ -21,15 +21,22 @@ type Words = [AtomicU64; SignatureCache::WORDS];
 ///
 /// It takes no lock. Writers that race can lose a digest, which costs another check, or mix the words of two, which
 /// leaves a value for which nobody knows an input.
-pub struct SignatureCache(Box<dyn Deref<Target = Words> + Send + Sync>);
+pub struct SignatureCache {
+    words: Box<dyn Deref<Target = Words> + Send + Sync>,
+    check: Check,
+}
+
+/// What checks a signature that the cache does not hold.
+type Check = fn(&PublicKey, &[u8], &[u8; 64]) -> Result<(), Rejection>;
 
 impl SignatureCache {
     /// The size of its memory.
     pub const WORDS: usize = SETS * SET_WORDS;
 
-    /// A cache in memory that several processes may share. It trusts whoever can write there.
-    pub fn within(words: &'static Words) -> Self {
-        Self(Box::new(words))
+    /// A cache in memory that several processes may share. It trusts whoever can write there, and that `check`
+    /// gives the verdicts of [`PublicKey::verify`].
+    pub fn within(words: &'static Words, check: Check) -> Self {
+        Self { words: Box::new(words), check }
     }
 
     pub(crate) fn verify(
@@ -41,10 +48,10 @@ impl SignatureCache {
         let digest = Sha256::new_with_prefix(key.0).chain_update(signature).chain_update(message).finalize();
         let digest: [u64; DIGEST_WORDS] =
             std::array::from_fn(|at| u64::from_le_bytes(digest.as_chunks().0[at]));
-        let set = &self.0.as_chunks::<SET_WORDS>().0[digest[0] as usize % SETS];
+        let set = &self.words.as_chunks::<SET_WORDS>().0[digest[0] as usize % SETS];
         let known = set.each_ref().map(|word| word.load(Relaxed));
         if !known.as_chunks().0.contains(&digest) {
-            key.verify(message, &signature)?;
+            (self.check)(&key, message, &signature)?;
             set.iter().zip(digest.iter().chain(&known)).for_each(|(word, value)| word.store(*value, Relaxed));
         }
         Ok(())
@@ -54,13 +61,14 @@ impl SignatureCache {
 impl Default for SignatureCache {
     fn default() -> Self {
         let words: Box<[_]> = (0..Self::WORDS).map(|_| AtomicU64::new(0)).collect();
-        Self(Box::new(Box::<Words>::try_from(words).expect("it has that length")))
+        let words = Box::<Words>::try_from(words).expect("it has that length");
+        Self { words: Box::new(words), check: PublicKey::verify }
     }
 }
 
 impl fmt::Debug for SignatureCache {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let held = self.0.iter().step_by(DIGEST_WORDS).filter(|word| word.load(Relaxed) != 0);
+        let held = self.words.iter().step_by(DIGEST_WORDS).filter(|word| word.load(Relaxed) != 0);
         f.debug_struct("SignatureCache").field("signatures", &held.count()).finish()
     }
 }

@@ -10,6 +10,7 @@ mod seat;
 mod signatures;
 mod sockets;
 mod summaries;
+mod tabled;
 mod tier;
 mod vendor;
 mod worker;

@@ -29,5 +29,5 @@ pub fn open(path: &Path) -> io::Result<SignatureCache> {
     // as atomics, for which any bits are a value.
     let words =
         unsafe { &*mmap(std::ptr::null_mut(), bytes, access, MapFlags::SHARED, file, 0)?.cast::<Words>() };
-    Ok(SignatureCache::within(words))
+    Ok(SignatureCache::within(words, super::tabled::verify))
 }
