@@ -3,7 +3,7 @@ import { defineConfig } from "eslint/config";
 import ts from "typescript-eslint";
 
 export default defineConfig(
-  { ignores: ["dist", "wasm", "eslint.config.js"] },
+  { ignores: ["dist", "wasm", "toolchains", "eslint.config.js"] },
   js.configs.recommended,
   ts.configs.recommendedTypeChecked,
   {

@@ -1,32 +1,37 @@
-// Builds dist/: the WebAssembly module, and the JavaScript with its types.
+// Builds dist/: ES modules with their types for Node, one file of them for browsers, and one for `require`.
 
 import { execFileSync } from "node:child_process";
-import { copyFileSync, readdirSync, rmSync } from "node:fs";
-import { homedir } from "node:os";
-import { join, resolve } from "node:path";
+import { copyFileSync, cpSync, mkdirSync, readdirSync, rmSync, writeFileSync } from "node:fs";
 
+import { buildSync } from "esbuild";
+
+import { asJavaScript, buildModules } from "./build-wasm.js";
 import { inlineWs } from "./inline-ws.js";
 
-const TARGET = "wasm32-unknown-unknown";
-
-/** @type {(program: string, args: string[], env?: Record<string, string>) => unknown} */
-const run = (program, args, env) =>
-  execFileSync(program, args, { stdio: "inherit", env: { ...process.env, ...env } });
-
-const cargo = ["--locked", "--manifest-path", "wasm/Cargo.toml", "--target", TARGET];
-run("cargo", ["fetch", ...cargo]);
-// Panic messages hold source paths, which must not be those of the machine that built them.
-const registries = join(process.env.CARGO_HOME ?? join(homedir(), ".cargo"), "registry", "src");
-const folders = [resolve(".."), ...readdirSync(registries).map((name) => join(registries, name))];
-const flags = folders.map((folder) => `--remap-path-prefix=${folder}=.`);
-run("cargo", ["build", "--release", ...cargo, "--target-dir", "wasm/target"], {
-  CARGO_ENCODED_RUSTFLAGS: flags.join("\x1f"),
-});
+const { whole, subscriber, unpacker } = await buildModules();
 
 rmSync("dist", { recursive: true, force: true });
-run("tsc", ["--project", "tsconfig.build.json"]);
+execFileSync("tsc", ["--project", "tsconfig.build.json"], { stdio: "inherit" });
 await inlineWs("dist/platform/node.js");
 copyFileSync("../LICENSE", "dist/LICENSE");
-const features = ["bulk-memory", "sign-ext", "nontrapping-float-to-int"].map((name) => `--enable-${name}`);
-const built = `wasm/target/${TARGET}/release/tickproof_wasm.wasm`;
-run("wasm-opt", ["-Os", ...features, built, "--output", "dist/tickproof.wasm"]);
+
+writeFileSync("dist/tickproof.wasm", whole);
+mkdirSync("dist/packed");
+for (const [name, module] of Object.entries({ whole, subscriber }))
+  writeFileSync(`dist/packed/${name}.js`, await asJavaScript(module, unpacker));
+
+const bundle = { entryPoints: ["dist/index.js"], bundle: true, target: "es2022" };
+// It has no bare import, so a page can load it as it is.
+buildSync({ ...bundle, outfile: "dist/browser.js", format: "esm", external: ["./packed/*"] });
+
+for (const name of readdirSync("dist").filter((name) => name.endsWith(".d.ts")))
+  cpSync(`dist/${name}`, `dist/cjs/${name}`);
+writeFileSync("dist/cjs/package.json", '{ "type": "commonjs" }\n');
+buildSync({
+  ...bundle,
+  outfile: "dist/cjs/index.js",
+  format: "cjs",
+  platform: "node",
+  // Jest's imitation of a browser hides these globals.
+  banner: { js: '"use strict";\nconst { TextDecoder, TextEncoder } = require("node:util");' },
+});

@@ -1,10 +1,18 @@
 import { inNewTask, whenOnline } from "#platform";
 
 import type { Cursor } from "./cursor.js";
-import type { ClientEvent, Result, TradesResult } from "./events.js";
+import type { ClientEvent, QueryEvent, Result, TradesResult } from "./events.js";
 import { Link } from "./link.js";
 import { Module } from "./module.js";
-import { checkOptions, type From, fromText, OPTIONS, type Options } from "./options.js";
+import {
+  checkOptions,
+  type From,
+  fromText,
+  OPTIONS,
+  type Options,
+  type SubscribeOptions,
+} from "./options.js";
+import { isA, UNWRAPPED, unwrapThis } from "./realms.js";
 import type { Stats } from "./stats.js";
 import { type NumberedCursor, type Query, Verifier } from "./verifier.js";
 import { type Step, TAKEN_OVER, Wait } from "./wait.js";
@@ -19,6 +27,12 @@ const DONE: Step = { done: true, value: undefined };
 /** For how many results with amendments a query keeps what `sizeBefore` cannot tell. */
 const AMENDED_KEPT = 10_000;
 
+/** How many events about no query wait for an iteration that may never come, while handlers take all the others. */
+const NOTICES_KEPT = 100;
+
+/** How long after the next result's time a query turns stale, if its step is over a second. */
+const GRACE_MS = 1000;
+
 /** For a result with no amendment. */
 const sizeBefore = ({ size, expired, added }: TradesResult): number => size + expired - added.length;
 
@@ -32,12 +46,19 @@ const sizeBefore = ({ size, expired, added }: TradesResult): number => size + ex
  * own, so all that a script does in one turn counts as one change.
  */
 export class Client implements AsyncIterableIterator<ClientEvent, undefined> {
+  static {
+    unwrapThis(this);
+  }
+
+  readonly [UNWRAPPED] = (): unknown => this;
   /** Until it is closed. */
   #verifier: Verifier | undefined;
   /** What is still asked for after closing. */
-  #last: { cursor: NumberedCursor; recording: Uint8Array<ArrayBuffer> } | undefined;
+  #last: { cursor: string; recording: Uint8Array<ArrayBuffer> } | undefined;
   readonly #links = new Map<number, Link>();
   readonly #queries: Map<number, Query>;
+  readonly #handlers = new Map<number, (event: QueryEvent) => void>();
+  readonly #notices: ClientEvent[] = [];
   /**
    * For each `SELECT *`: the epoch of its very first result, if that has been taken here, and the size before each of
    * its results with amendments.
@@ -61,22 +82,29 @@ export class Client implements AsyncIterableIterator<ClientEvent, undefined> {
    * Subscribes to `queries`, whose events have their index as `query`. It returns before any relay has answered.
    *
    * @param feed The text of `feed.toml`. It holds the key that everything is checked against, so get it from the
-   * exchange and never from a relay.
+   * exchange and never from a relay. Given a promise of it, the verifier loads meanwhile.
    */
-  static async open(feed: string, queries: readonly string[] = [], options: Options = {}): Promise<Client> {
-    if (typeof feed !== "string") throw new TypeError("give the feed file's text, as a string");
+  static async open(
+    feed: string | Promise<string>,
+    queries: readonly string[] = [],
+    options: Options = {},
+  ): Promise<Client> {
     if (!Array.isArray(queries)) throw new TypeError("give the queries as an array");
     checkOptions(options, OPTIONS);
     const { prefer, signal, record = false, unconfirmed = false, keepOpen = false } = options;
     const relays = options.relays?.length === 0 ? undefined : options.relays;
     const [from, cursor] = [fromText(options.from), JSON.stringify(options.cursor ?? undefined)];
-    const module = await Module.load(options.wasm);
+    const [text, module] = await Promise.all([feed, Module.load(options.wasm)]);
+    if (typeof text !== "string") throw new TypeError("give the feed file's text, as a string");
     signal?.throwIfAborted();
     const client = new Client(
-      new Verifier(module, { feed, queries, from, relays, prefer, cursor, record, unconfirmed }),
+      new Verifier(module, { feed: text, queries, from, relays, prefer, cursor, record, unconfirmed }),
       keepOpen,
     );
-    signal?.addEventListener("abort", () => client.close(), { signal: client.#life.signal });
+    const close = () => client.close();
+    signal?.addEventListener("abort", close);
+    // As an option of that call, it would have to be of the same realm as `signal`.
+    client.#life.signal.addEventListener("abort", () => signal?.removeEventListener("abort", close));
     return client;
   }
 
@@ -97,9 +125,19 @@ export class Client implements AsyncIterableIterator<ClientEvent, undefined> {
     return [...this.#queries.values()];
   }
 
-  /** Adds a query. Throws a `QueryError` if it is not valid. An interval that the cursor has passed has no event. */
-  subscribe(text: string, from?: From): Query {
+  /**
+   * Adds a query. Throws a `QueryError` if it is not valid. An interval that the cursor has passed has no event.
+   *
+   * A client's events keep one order. So while it has a query without `onEvent`, handlers go at the iteration's pace.
+   */
+  subscribe(text: string, options?: From | SubscribeOptions): Query {
+    const given = (isA(options, "Object") ? options : { from: options }) as SubscribeOptions;
+    checkOptions(given, ["from", "onEvent"]);
+    const { from, onEvent } = given;
+    if (onEvent !== undefined && typeof onEvent !== "function")
+      throw new TypeError("give onEvent as a function");
     const query = this.#open().subscribe(text, fromText(from));
+    if (onEvent) this.#handlers.set(query.id, onEvent);
     this.#queries.set(query.id, query);
     this.#schedule();
     return query;
@@ -107,6 +145,7 @@ export class Client implements AsyncIterableIterator<ClientEvent, undefined> {
 
   /** Ends a query. No further event is about it. */
   unsubscribe(id: number): void {
+    this.#handlers.delete(id);
     if (this.#verifier && this.#queries.delete(id)) this.#verifier.unsubscribe(id);
     // Only a query that the client was opened with keeps its place.
     if (this.#verifier && id >= this.#verifier.queries.length) this.#taken.delete(id);
@@ -137,6 +176,18 @@ export class Client implements AsyncIterableIterator<ClientEvent, undefined> {
     return this.#verifier?.isFresh(result.epoch) ?? false;
   }
 
+  /**
+   * Whether a result, or an `unchanged` event, still keeps its query from being stale. It does while it is fresh, or
+   * for the query's step and a second if that is longer. The last result of a fixed interval does for ever.
+   */
+  isCurrent({ query, epoch }: Pick<Result, "query" | "epoch">): boolean {
+    const { step = 0, epochMs = 1, lastEpoch } = this.#queries.get(query) ?? {};
+    return (
+      epoch === lastEpoch ||
+      this.isFresh({ epoch: epoch + Math.max(step - Math.ceil(GRACE_MS / epochMs), 0) })
+    );
+  }
+
   /** The relay in use, those that are shunned, each query's age, and counts of what has happened. */
   stats(): Stats {
     return this.#open().stats();
@@ -150,7 +201,9 @@ export class Client implements AsyncIterableIterator<ClientEvent, undefined> {
    * Given only by `query` and `epoch`, a `SELECT *` result that is not the last one taken resumes with `expired` 0.
    */
   cursor(pending?: Result | Pick<Result, "query" | "epoch">): Cursor {
-    const [cursor, ids, before] = this.#last ? structuredClone(this.#last.cursor) : this.#open().cursor();
+    const [cursor, ids, before] = this.#last
+      ? (JSON.parse(this.#last.cursor) as NumberedCursor)
+      : this.#open().cursor();
     const goBefore = (result: NonNullable<typeof pending>) => {
       const place = cursor.queries[ids.indexOf(result.query)];
       if (!place) return;
@@ -184,7 +237,10 @@ export class Client implements AsyncIterableIterator<ClientEvent, undefined> {
   /** Closes every connection and ends the iteration. Leaving a `for await` loop does the same. */
   close(): void {
     if (this.#verifier && !this.#failure) {
-      this.#last = { cursor: this.#verifier.cursor(), recording: this.#verifier.takeRecording() };
+      this.#last = {
+        cursor: JSON.stringify(this.#verifier.cursor()),
+        recording: this.#verifier.takeRecording(),
+      };
     }
     this.#verifier?.close();
     this.#verifier = undefined;
@@ -233,8 +289,9 @@ export class Client implements AsyncIterableIterator<ClientEvent, undefined> {
   }
 
   readonly #judge = (event: ClientEvent): ClientEvent => {
-    if ("fresh" in event && event.fresh && !this.isFresh(event)) event.fresh = false;
-    return event;
+    const hasAged = "fresh" in event && event.fresh && !this.isFresh(event);
+    // The application may have frozen it since it was last read.
+    return !hasAged || Reflect.set(event, "fresh", false) ? event : { ...event, fresh: false };
   };
 
   #setPaused(id: number | undefined, isPaused: boolean): void {
@@ -285,7 +342,9 @@ export class Client implements AsyncIterableIterator<ClientEvent, undefined> {
         break;
       }
       verifier.handleTimeout();
-      const event = this.#waiter && (this.#takeUnseen() ?? verifier.pollEvent());
+      const isAllHandled = this.#handlers.size > 0 && this.#handlers.size === this.#queries.size;
+      const held = this.#waiter && (this.#takeUnseen() ?? this.#notices.shift());
+      const event = held ?? (this.#waiter || isAllHandled ? verifier.pollEvent() : undefined);
       this.#act(verifier);
       this.#setTimer(verifier.timeoutMs());
       if (event?.event === "rewritten") {
@@ -293,12 +352,27 @@ export class Client implements AsyncIterableIterator<ClientEvent, undefined> {
         this.#rewrites.push({ id: event.query, place: queries[ids.indexOf(event.query)] });
       }
       if (event && "added" in event) this.#noteTaken(verifier, event);
-      if (event) (this.#served = this.#endWait())?.give(event, this.#judge);
+      if (event) this.#give(event);
       else if (!this.#keepOpen && verifier.isIdle()) this.#endWait()?.resolve(DONE);
     } catch (cause) {
       this.#failure = new Error("the verifier failed", { cause });
       this.close();
+      const reason = `the verifier failed: ${String(cause)}`;
+      for (const query of this.#handlers.keys()) this.#give({ event: "ended", query, reason });
     }
+  }
+
+  #give(event: ClientEvent): void {
+    const { query } = event as QueryEvent;
+    if (this.#handlers.has(query)) {
+      // Out of this call, so that what it throws is no failure of the verifier.
+      queueMicrotask(() => this.#handlers.get(query)?.(this.#judge(event) as QueryEvent));
+    } else if (this.#waiter) {
+      return (this.#served = this.#endWait())?.give(event, this.#judge);
+    } else if (this.#notices.push(event) > NOTICES_KEPT) {
+      this.#notices.shift();
+    }
+    this.#schedule();
   }
 
   #noteTaken(verifier: Verifier, { query, epoch, reset, amended }: TradesResult): void {

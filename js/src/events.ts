@@ -64,7 +64,7 @@ interface AnyResult {
   query: number;
   /** The last epoch of the window. */
   epoch: number;
-  /** The first instant of the window, if the query has `SINCE`. */
+  /** The first instant of the window, if the query has `SINCE`, or is a fixed interval of `query` or `queryParts`. */
   start_ns?: Nanoseconds;
   /** The first instant after the window. */
   end_ns: Nanoseconds;
@@ -238,3 +238,6 @@ export type Notice =
   | Switched;
 
 export type ClientEvent = Result | Notice;
+
+/** An event that is about one query. */
+export type QueryEvent = Extract<ClientEvent, { query: number }> | (Refused & { query: number });

@@ -1,13 +1,13 @@
 /** The WebAssembly module, which all clients share. `wasm/src/` describes each call. */
 
-import { readFile } from "#platform";
-
 import { ERRORS } from "./errors.js";
 import type { Trade } from "./events.js";
+import { isA } from "./realms.js";
+import { type Packed, unpack } from "./unpack.js";
 
 type Flag = 0 | 1;
 
-/** The content of `tickproof/tickproof.wasm`, where a bundler leaves that file behind. */
+/** The content of `tickproof/tickproof.wasm`, for a host that compiles no WebAssembly at run time. */
 export type Wasm = BufferSource | WebAssembly.Module;
 
 interface Exports {
@@ -52,19 +52,23 @@ const RECORD_LENGTH = 9;
 const encoder = new TextEncoder();
 const decoder = new TextDecoder();
 
-let compiled: WebAssembly.Module | undefined;
 /** Held weakly, since only the garbage collector can give its memory back. */
 let shared: WeakRef<Module> | undefined;
 let loading: Promise<Module> | undefined;
 
-async function readWasm(): Promise<BufferSource> {
-  try {
-    return await readFile(new URL("./tickproof.wasm", import.meta.url));
-  } catch (cause) {
-    const advice = "if a bundler has left it behind, pass its content as the option `wasm`";
-    throw new Error(`cannot load tickproof.wasm (${String(cause)}); ${advice}`, { cause });
-  }
+/** Compiles a packed module when it is first needed. Being imported only then, it holds up no page's own code. */
+export function compiler(
+  load: () => Promise<{ default: Packed }>,
+): (wasm?: Wasm) => Promise<WebAssembly.Module> {
+  let compiled: WebAssembly.Module | undefined;
+  return async (wasm) => {
+    if (wasm)
+      compiled = isA(wasm, "WebAssembly.Module") ? wasm : await WebAssembly.compile(wasm as BufferSource);
+    return (compiled ??= await WebAssembly.compile(await unpack((await load()).default)));
+  };
 }
+
+const compileSubscriber = /* @__PURE__ */ compiler(() => import("./packed/subscriber.js"));
 
 export class Module {
   readonly calls: Exports;
@@ -77,15 +81,14 @@ export class Module {
       shared = new WeakRef(made);
       return made;
     };
-    return (loading ??= Module.instantiate(wasm)
+    return (loading ??= compileSubscriber(wasm)
+      .then((compiled) => Module.instantiate(compiled))
       .then(share)
       .finally(() => (loading = undefined)));
   }
 
   /** An instance that no client shares, so that none ends if it runs out of memory. */
-  static async instantiate(wasm?: Wasm): Promise<Module> {
-    if (wasm) compiled = wasm instanceof WebAssembly.Module ? wasm : await WebAssembly.compile(wasm);
-    compiled ??= await WebAssembly.compile(await readWasm());
+  static async instantiate(compiled: WebAssembly.Module): Promise<Module> {
     return new Module(await WebAssembly.instantiate(compiled));
   }
 

@@ -1,13 +1,10 @@
-/** One result, for a settlement price or a look at the market, and the check of its receipt. */
+/** One result, for a settlement price or a look at the market. */
 
 import { Client } from "./client.js";
 import { EndedError, IncompleteError } from "./errors.js";
-import type { Nanoseconds, Notice, Result, Rewritten, Skipped, RowsResult } from "./events.js";
-import { Module, type Wasm } from "./module.js";
+import type { Nanoseconds, Notice, Result, RowsResult } from "./events.js";
+import { Module } from "./module.js";
 import { checkOptions, fromText, type Options } from "./options.js";
-
-/** Small, since a few bytes of proof can yield many results, and those of one piece wait in the module. */
-const PIECE_BYTES = 16 << 10;
 
 /** A `Date`, RFC 3339 text, or nanoseconds as a `bigint` or as text. */
 export type Time = Date | string | bigint;
@@ -32,18 +29,6 @@ export type Reply = Result & { text: string; receipt?: Uint8Array<ArrayBuffer> }
 export interface Parts extends Pick<Reply, "text" | "receipt"> {
   results: Result[];
 }
-
-type Proven<R> = R extends Result ? Omit<R, "relay" | "bytes"> : never;
-
-/** A result that a recording proves. Check that its `text` and times are those that you mean. */
-export type Recorded = Proven<Result> & {
-  text: string;
-  start_ns: Nanoseconds;
-  /** Set if the exchange had given up some of its history since the query's last result. */
-  rewritten?: Rewritten;
-  /** Set if a query with `LATEST ONLY` had passed over the results just before this one. */
-  skipped?: Skipped;
-};
 
 /**
  * One verified result: over the trades from `start` until `end`, or else the newest. It waits until `signal` aborts,
@@ -75,13 +60,19 @@ async function ask(feed: string, query: string, options: QueryOptions, takesPart
   const { start, end, acceptIncomplete, onNotice, ...rest } = options;
   const module = await Module.load(options.wasm);
   module.write(JSON.stringify([query, fromText(start), fromText(end), takesParts]));
-  const [text, endNs] = JSON.parse(module.text(module.calls.over())) as [string, Nanoseconds];
+  const [text, endNs, partNs] = JSON.parse(module.text(module.calls.over())) as [
+    string,
+    Nanoseconds,
+    Nanoseconds,
+  ];
   const results: Result[] = [];
   const client = await Client.open(feed, [text], { ...rest, from: BigInt(endNs) ? undefined : "newest" });
   for await (const event of client) {
     if (event.event === "ended") throw new EndedError(event.reason);
     if (event.event === "rewritten")
       throw new EndedError("the exchange has given up the history of earlier parts; ask again");
+    if (event.event === "result" && BigInt(endNs))
+      event.start_ns = String(BigInt(event.end_ns) - BigInt(partNs));
     if (event.event !== "result") {
       if (event.event !== "caught_up") onNotice?.(event);
     } else if (BigInt(event.end_ns) < BigInt(endNs)) {
@@ -111,38 +102,4 @@ export async function symbols(
   const module = await Module.load(options.wasm);
   const { rows } = (await query(feed, module.text(module.calls.symbols()), options)) as RowsResult;
   return rows.map((row) => row.symbol!);
-}
-
-/**
- * Checks a recording or a receipt with no network, and gives its results. Throws a `RecordingError` if it is
- * damaged, forged or cut short, has a gap, proves no result, or may be incomplete.
- * `lowestSerial` accepts signing keys that the feed's file has retired, and `acceptIncomplete` is as in `query`.
- * `acceptOtherZoneRules` accepts results at other times than this release's zone rules give.
- * It cannot tell whether a later recovery or rollback has given the results up. The command asks the feed.
- */
-export async function verify(
-  feed: string,
-  recording: Uint8Array,
-  options: {
-    lowestSerial?: number;
-    acceptIncomplete?: boolean;
-    acceptOtherZoneRules?: boolean;
-    wasm?: Wasm;
-  } = {},
-): Promise<Recorded[]> {
-  checkOptions(options, ["lowestSerial", "acceptIncomplete", "acceptOtherZoneRules", "wasm"]);
-  if (!(recording instanceof Uint8Array)) throw new TypeError("give the recording as a Uint8Array");
-  const [module, results] = [await Module.instantiate(options.wasm), [] as Recorded[]];
-  const { lowestSerial, acceptIncomplete, acceptOtherZoneRules } = options;
-  module.write(
-    JSON.stringify([feed, lowestSerial, acceptIncomplete ?? false, acceptOtherZoneRules ?? false]),
-  );
-  module.text(module.calls.start_check());
-  for (let at = 0; at < recording.length; at += PIECE_BYTES) {
-    module.write(recording.subarray(at, at + PIECE_BYTES));
-    module.text(module.calls.check());
-    while (module.calls.poll_checked()) results.push(module.event() as Recorded);
-  }
-  module.text(module.calls.finish_check());
-  return results;
 }

@@ -1,13 +1,25 @@
 /** What an application may ask for, and the checks that JavaScript's types do not make. */
 
 import type { Cursor } from "./cursor.js";
+import type { QueryEvent } from "./events.js";
 import type { Wasm } from "./module.js";
+import { isA } from "./realms.js";
 
 /**
  * A first result: by its epoch, or as the first whose window ends at or after a time. A time is a `Date`, RFC 3339
  * text, or nanoseconds as a `bigint` or as text. `"newest"` is the last result that has ended.
  */
 export type From = number | Date | bigint | string;
+
+export interface SubscribeOptions {
+  /** Where results begin, if not at the present. */
+  from?: From;
+  /**
+   * Takes the query's events in place of the iteration. An event counts as taken when this is called, and what it throws
+   * is reported as uncaught.
+   */
+  onEvent?: (event: QueryEvent) => void;
+}
 
 export interface Options {
   /** Replaces the feed's list, and is tried in this order. Each is `host:port`, `tls://host:port` or a URL. */
@@ -26,7 +38,7 @@ export interface Options {
   keepOpen?: boolean;
   /** Closes the client. */
   signal?: AbortSignal;
-  /** The content of `tickproof/tickproof.wasm`, where a bundler leaves that file behind. */
+  /** The content of `tickproof/tickproof.wasm`, for a host that compiles no WebAssembly at run time. */
   wasm?: Wasm;
 }
 
@@ -44,7 +56,7 @@ export const OPTIONS = [
 
 /** An option that is misspelt would otherwise be ignored, and results would start somewhere else. */
 export function checkOptions(options: unknown, known: readonly string[]): void {
-  if (Object.prototype.toString.call(options) !== "[object Object]") {
+  if (!isA(options, "Object")) {
     throw new TypeError("give the options as an object");
   }
   const unknown = Object.keys(options as object).find((name) => !known.includes(name));
@@ -55,7 +67,7 @@ export function checkOptions(options: unknown, known: readonly string[]): void {
 
 /** As the verifier reads it. */
 export function fromText(from: From | undefined): string | undefined {
-  if (from instanceof Date) return from.toISOString();
+  if (isA(from, "Date")) return (from as Date).toISOString();
   if (from === undefined) return undefined;
   if (["number", "bigint", "string"].includes(typeof from)) return String(from);
   throw new TypeError("results begin at an epoch or a time, such as a Date");

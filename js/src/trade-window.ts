@@ -5,12 +5,14 @@ import type { Amended, Trade, TradesResult } from "./events.js";
  * the window.
  */
 export class TradeWindow implements Iterable<Trade> {
-  #trades: Trade[] = [];
-  /** How many at the front have expired. They are dropped once they are half of all. */
-  #expired = 0;
+  /**
+   * Plain data, so that a framework can watch, copy or freeze the window. The `expired` trades at the front are dropped
+   * once they are half of all.
+   */
+  private readonly held = { trades: [] as Trade[], expired: 0 };
 
   get size(): number {
-    return this.#trades.length - this.#expired;
+    return this.held.trades.length - this.held.expired;
   }
 
   /** Takes each of the query's results in turn. Throws, and changes nothing, if the sizes show a gap. */
@@ -31,20 +33,20 @@ export class TradeWindow implements Iterable<Trade> {
       throw new Error("this result does not follow the last that was applied");
     }
     if (whole) {
-      [this.#trades, this.#expired] = [whole, 0];
+      [this.held.trades, this.held.expired] = [whole, 0];
       return;
     }
-    this.#expired = this.#trades.length - kept;
-    if (this.#expired > kept) {
-      this.#trades = this.slice();
-      this.#expired = 0;
+    this.held.expired = this.held.trades.length - kept;
+    if (this.held.expired > kept) {
+      this.held.trades = this.slice();
+      this.held.expired = 0;
     }
-    for (const trade of result.added) this.#trades.push(trade);
+    for (const trade of result.added) this.held.trades.push(trade);
   }
 
   /** Like an array's, so `slice(-20)` is the newest twenty. */
   slice(start = 0): Trade[] {
-    return this.#trades.slice(this.#expired + (start < 0 ? Math.max(this.size + start, 0) : start));
+    return this.held.trades.slice(this.held.expired + (start < 0 ? Math.max(this.size + start, 0) : start));
   }
 
   [Symbol.iterator](): Iterator<Trade> {

@@ -24,6 +24,12 @@ export interface Query {
   readonly columns: readonly Column[];
   /** The epochs between its results. */
   readonly step: number;
+  /** How long an epoch of its feed is. */
+  readonly epochMs: number;
+  /** The epoch of its last result, if it is over a fixed interval. */
+  readonly lastEpoch: number | null;
+  /** Whether it has `ON CHANGE`. */
+  readonly onChange: boolean;
 }
 
 /** `Opening` of `wasm/src/lib.rs`, without its seed. */

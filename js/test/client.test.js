@@ -40,6 +40,9 @@ test("several queries give what the native client gives", async () => {
     id: 1,
     text: TABLE,
     step: 3,
+    epochMs: 100,
+    lastEpoch: null,
+    onChange: false,
     columns: ["symbol", "count", "vwap", "open", "high"],
   });
   for (const [id, query] of queries.entries()) {
@@ -375,7 +378,11 @@ test("one receipt proves the computed rows of each part of an interval", async (
   const end = BigInt(live[2]?.end_ns ?? 0);
   const interval = { start: end - 900_000_000n, end };
   const { results, receipt } = await queryParts(feed, `${text} EVERY 300ms`, { ...interval, record: true });
-  assert.deepEqual(results.map(content), live.map(content));
+  const started = live.map((result) => ({
+    ...result,
+    start_ns: String(BigInt(result.end_ns) - 300_000_000n),
+  }));
+  assert.deepEqual(results.map(content), started.map(content));
   assert.ok(receipt && results.every((result) => "rows" in result && result.rows.length <= 2));
   const rows = (/** @type {object} */ result) => "rows" in result && result.rows;
   assert.deepEqual((await verify(feed, receipt)).map(rows), live.map(rows));

@@ -2,7 +2,6 @@
 
 import assert from "node:assert/strict";
 import { once } from "node:events";
-import { readFileSync } from "node:fs";
 import { createServer } from "node:http";
 import { after, test } from "node:test";
 import { fileURLToPath } from "node:url";
@@ -33,14 +32,13 @@ async function socketsTried(t, lost, policy) {
       if (fresh) document.title = "fresh";`;
   const stdin = { contents, resolveDir: fileURLToPath(new URL("..", import.meta.url)) };
   const script = buildSync({ stdin, bundle: true, format: "esm", write: false }).outputFiles[0]?.text;
-  const wasm = readFileSync(new URL("../dist/tickproof.wasm", import.meta.url));
   const server = createServer(({ url }, reply) => {
     reply
       .setHeader("content-security-policy", policy)
       .setHeader("cross-origin-embedder-policy", "require-corp");
     if (url === "/")
       reply.setHeader("content-type", "text/html").end('<script type="module" src="a.js"></script>');
-    else reply.setHeader("content-type", "text/javascript").end(url === "/a.js" ? script : wasm);
+    else reply.setHeader("content-type", "text/javascript").end(script);
   });
   await once(server.listen(0, "127.0.0.1"), "listening");
   const page = await browser.newPage();

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { once } from "node:events";
-import { copyFileSync, readFileSync, writeFileSync } from "node:fs";
+import { readFileSync, writeFileSync } from "node:fs";
 import { createServer } from "node:http";
 import { connect, createServer as createTcpServer } from "node:net";
 import { join } from "node:path";
@@ -33,26 +33,33 @@ test("the README's example runs in Node, and leaving the loop lets the process e
   assert.match(await run("node", ["main.js"], dir), COPPER);
 });
 
-test("a Node program runs when it is bundled, in either format, and is told if the verifier is missing", async () => {
-  const contents = `import { readFileSync } from "node:fs"; import { query } from "tickproof";
-    const wasm = process.argv[2] ? readFileSync(process.argv[2]) : undefined;
-    query(${JSON.stringify(cluster.feed)}, "SELECT count FROM trades WINDOW 2s", { wasm }).then(console.log);`;
+test("a Node program runs when it is bundled, in either format, or with `require`", async () => {
+  const use = `.query(${JSON.stringify(cluster.feed)}, "SELECT count FROM trades WINDOW 2s").then(console.log);`;
+  const contents = `import * as tickproof from "tickproof"; tickproof${use}`;
   for (const format of /** @type {const} */ (["esm", "cjs"])) {
     const outfile = join(dir, "out", format === "esm" ? "program.mjs" : "program.cjs");
     buildSync({ stdin: { contents, resolveDir: dir }, bundle: true, platform: "node", format, outfile });
-    assert.match(await run("node", [outfile, "node_modules/tickproof/dist/tickproof.wasm"], dir), /count/);
-    await assert.rejects(
-      run("node", [outfile], dir),
-      /Error: cannot load tickproof.wasm .* the option `wasm`/,
-    );
+    assert.match(await run("node", [outfile], dir), /count/);
   }
+  writeFileSync(join(dir, "old.cjs"), `require("tickproof")${use}`);
+  assert.match(await run("node", ["--no-experimental-require-module", "old.cjs"], dir), /count/);
+});
+
+test("a bundle for a page has one verifier", () => {
+  const stdin = { contents: 'export { Client, query, Stores } from "tickproof"', resolveDir: dir };
+  const { outputFiles } = buildSync({ stdin, bundle: true, format: "esm", write: false });
+  assert.equal(outputFiles[0]?.text.match(/unpacker"?: ?"/g)?.length, 1);
 });
 
 test("its types check in strict mode, and catch a mistake", async () => {
   const mistake = "// @ts-expect-error\nfor await (const event of client) console.log(event.rows);";
   writeFileSync(join(dir, "typed.ts"), example + mistake);
+  writeFileSync(
+    join(dir, "typed.cts"),
+    'import { Client } from "tickproof"; export const { open } = Client;',
+  );
   const types = ["--typeRoots", join(root, "node_modules/@types"), "--types", "node"];
-  const options = ["--strict", "--noEmit", "--module", "nodenext", ...types, "typed.ts"];
+  const options = ["--strict", "--noEmit", "--module", "node16", ...types, "typed.ts", "typed.cts"];
   assert.equal(await run(join(root, "node_modules/.bin/tsc"), options, dir), "");
 });
 
@@ -64,9 +71,8 @@ async function bundleAndServe(t, contents) {
     format: "esm",
     outfile: join(dir, "app.js"),
   });
-  copyFileSync(join(dir, "node_modules/tickproof/dist/tickproof.wasm"), join(dir, "tickproof.wasm"));
   const server = createServer(({ url }, response) => {
-    const file = ["app.js", "tickproof.wasm"].find((name) => url === `/${name}`);
+    const file = url === "/app.js" && "app.js";
     response.setHeader("content-type", file ? "text/javascript" : "text/html");
     response.end(file ? readFileSync(join(dir, file)) : '<script type="module" src="app.js"></script>');
   });

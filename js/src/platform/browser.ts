@@ -44,10 +44,9 @@ export function whenOnline(callback: () => void, signal: AbortSignal): void {
   globalThis.addEventListener?.("online", listener, { signal });
 }
 
-export async function readFile(url: URL): Promise<BufferSource> {
-  const response = await fetch(url);
-  if (!response.ok) throw new Error(`cannot load ${url.href}: status ${response.status}`);
-  return response.arrayBuffer();
+/** Calls back when a tab comes into view, before it is painted. */
+export function whenVisible(callback: () => void, signal: AbortSignal): void {
+  globalThis.document?.addEventListener("visibilitychange", callback, { signal });
 }
 
 const tasks: (() => void)[] = [];

@@ -7,7 +7,6 @@ import NodeSocket from "ws";
 
 import { dial } from "./dial.js";
 
-export { readFile } from "node:fs/promises";
 export { setImmediate as inNewTask } from "node:timers";
 
 /** Room for the longest frame, 64 MiB, and whatever a relay writes along with it. */
@@ -18,6 +17,8 @@ export const mayAnswer: (url: string, signal: AbortSignal) => Promise<boolean> =
 
 /** Node is not told of its network. */
 export const whenOnline: (callback: () => void, signal: AbortSignal) => void = () => {};
+
+export const whenVisible: (callback: () => void, signal: AbortSignal) => void = () => {};
 
 export function openSocket(url: string, onStatus: (status: number) => void): WebSocket {
   const closed = new AbortController();

@@ -6,6 +6,8 @@
 
 mod memory;
 mod once;
+#[cfg(feature = "recordings")]
+mod recordings;
 mod trades;
 
 use std::cell::RefCell;
@@ -16,8 +18,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use serde::Deserialize;
-use tickproof_core::proof::plan::Plan;
-use tickproof_core::{Epoch, Event, Feed, FeedFile, Query, QueryId, Start, Stopwatch};
+use tickproof_core::{Epoch, Event, Feed, FeedFile, Query, QueryId, Start, Stopwatch, Timetable};
 use tickproof_delivery::{Action, LinkId, Options, Subscriber};
 use tickproof_session::{
     Cursor, CursorError, First, Overlap, Place, RelaysError, Replays, check_relay, choose_relays, stats_json,
@@ -116,8 +117,7 @@ pub extern "C" fn close(client: u32) {
     CLIENTS.with_borrow_mut(|clients| drop(clients.remove(&client)));
 }
 
-/// Adds a query. The input is a JSON pair of its text and its first result, and the output has its id, step and
-/// columns.
+/// Adds a query. The input is a JSON pair of its text and its first result, and the output describes it.
 #[unsafe(no_mangle)]
 pub extern "C" fn subscribe(client: u32, now_ms: f64, wall_ms: f64) -> bool {
     attempt(|input, output| {
@@ -291,12 +291,15 @@ impl Client {
     /// Subscribes to a query that the cursor has as `id`, and describes it in JSON.
     fn start(&mut self, id: usize, text: &str, first: Start, now_ms: f64) -> Result<String, Box<dyn Error>> {
         let query = Arc::new(text.parse::<Query>()?);
-        let step = Plan::new(&self.feed, &query)?.step;
+        let timetable = Timetable::new(&self.feed, &query)?;
+        let (step, on_change, epoch_ns) = (timetable.step(), query.on_change, self.feed.epoch_ns);
+        let last = serde_json::to_string(&timetable.count().and_then(|_| timetable.last_by(Epoch::MAX)))?;
         let columns = serde_json::to_string(&query.names())?;
         let start = self.cursor.start(id, first);
         let subscribed = self.replays.subscribe(&mut self.subscriber, query, start, &self.feed, time(now_ms));
         assert_eq!(subscribed, Ok(QueryId(id as u32)), "it takes what the cursor has taken");
-        Ok(format!(r#"{{"id":{id},"step":{step},"columns":{columns}}}"#))
+        let times = format!(r#""step":{step},"epochMs":{epoch_ns}e-6,"lastEpoch":{last}"#);
+        Ok(format!(r#"{{"id":{id},{times},"onChange":{on_change},"columns":{columns}}}"#))
     }
 }
 

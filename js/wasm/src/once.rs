@@ -1,30 +1,14 @@
-//! The calls that need no client: building a query over an interval, and checking a recording.
+//! The queries that the calls for one result ask.
 
-use std::cell::RefCell;
-use std::collections::{BTreeMap, VecDeque};
 use std::io::Write;
 
 use tickproof_core::query::SYMBOLS;
-use tickproof_core::{Query, QueryId};
-use tickproof_session::recording::{Entry, RecordingError, Replay};
 use tickproof_session::{IntervalError, query_over};
 
 use crate::memory::{attempt, throw};
-use crate::{read_feed, trades};
-
-thread_local! {
-    /// The caller checks one recording at a time, from start to end.
-    static CHECK: RefCell<Option<Check>> = RefCell::default();
-}
-
-struct Check {
-    replay: Replay,
-    queries: BTreeMap<u32, Query>,
-    entries: VecDeque<Entry>,
-}
 
 /// The input is a JSON list of a query, a start, an end and whether it may have parts.
-/// The output is a JSON pair of the text to subscribe to, and the end of its interval or else 0.
+/// The output is a JSON list of the text to subscribe to, the end of its interval or else 0, and how long each part is.
 #[unsafe(no_mangle)]
 pub extern "C" fn over() -> bool {
     attempt(|input, output| {
@@ -38,7 +22,8 @@ pub extern "C" fn over() -> bool {
         if !parts {
             query.check_whole("queryParts").map_err(|error| throw("QueryError", error))?;
         }
-        Ok(serde_json::to_writer(output, &(query.text, query.interval.map_or(0, |it| it.end).to_string()))?)
+        let (end_ns, part_ns) = (query.interval.map_or(0, |it| it.end), query.window.duration.as_nanos());
+        Ok(serde_json::to_writer(output, &[query.text, end_ns.to_string(), part_ns.to_string()])?)
     })
 }
 
@@ -46,81 +31,4 @@ pub extern "C" fn over() -> bool {
 #[unsafe(no_mangle)]
 pub extern "C" fn symbols() -> bool {
     attempt(|_, output| Ok(output.write_all(SYMBOLS.as_bytes())?))
-}
-
-/// Starts on a recording. The input is a JSON list of the feed file, a lowest serial in place of its own, and whether
-/// to accept an interval that may be incomplete, and other zone rules.
-#[unsafe(no_mangle)]
-pub extern "C" fn start_check() -> bool {
-    attempt(|input, _| {
-        let (feed, lowest_serial, incomplete, other_rules): (String, Option<u32>, bool, bool) =
-            serde_json::from_slice(input).map_err(|error| throw("TypeError", error))?;
-        let file = read_feed(&feed)?;
-        let replay = Replay::new(file.feed, lowest_serial.unwrap_or(file.lowest_serial))
-            .accepting_incomplete(incomplete)
-            .accepting_other_zone_rules(other_rules);
-        CHECK.set(Some(Check { replay, queries: BTreeMap::new(), entries: VecDeque::new() }));
-        Ok(())
-    })
-}
-
-/// The input is the recording's next bytes.
-#[unsafe(no_mangle)]
-pub extern "C" fn check() -> bool {
-    attempt(|input, _| {
-        with(|check| {
-            let mut entries = Vec::new();
-            check.replay.read(input, &mut entries).map_err(|error| {
-                let hint = match error {
-                    RecordingError::Incomplete(_) => ". To take it all the same, pass acceptIncomplete: true",
-                    RecordingError::Strays { .. } => {
-                        ". To take it all the same, pass acceptOtherZoneRules: true"
-                    }
-                    _ => "",
-                };
-                throw("RecordingError", format!("{error}{hint}"))
-            })?;
-            check.entries.extend(entries);
-            Ok(())
-        })
-    })
-}
-
-/// Whether those bytes proved another result. The output is its JSON form, with its query.
-#[unsafe(no_mangle)]
-pub extern "C" fn poll_checked() -> bool {
-    with(|Check { queries, entries, .. }| {
-        while let Some(entry) = entries.pop_front() {
-            match entry {
-                Entry::Query(number, query) => _ = queries.insert(number, query),
-                Entry::Result(number, answer) => {
-                    return attempt(|_, output| {
-                        trades::write_result(output, number, &answer, false, None);
-                        tickproof_json::add_query(output, &queries[&number], &answer);
-                        let rewritten = answer.follows_rewrite().map(|it| it.event(QueryId(number)));
-                        let breaks = [("rewritten", rewritten), ("skipped", answer.skipped(QueryId(number)))];
-                        for (name, event) in breaks.into_iter().filter_map(|(name, it)| Some((name, it?))) {
-                            output.pop();
-                            write!(output, r#","{name}":"#)?;
-                            tickproof_json::write_event(output, &event);
-                            output.push(b'}');
-                        }
-                        Ok(())
-                    });
-                }
-            }
-        }
-        false
-    })
-}
-
-/// Fails unless the recording is whole and has no gap.
-#[unsafe(no_mangle)]
-pub extern "C" fn finish_check() -> bool {
-    let replay = CHECK.take().expect("`start_check` comes first").replay;
-    attempt(|_, _| replay.finish().map(drop).map_err(|error| throw("RecordingError", error)))
-}
-
-fn with<T>(act: impl FnOnce(&mut Check) -> T) -> T {
-    CHECK.with_borrow_mut(|check| act(check.as_mut().expect("`start_check` comes first")))
 }

@@ -1,0 +1,3 @@
+import { receipt } from "../receipt.js";
+
+receipt().then((text) => (document.body.textContent = text));

@@ -1,0 +1,3 @@
+import { receipt } from "../receipt.js";
+
+export default defineEventHandler(receipt);

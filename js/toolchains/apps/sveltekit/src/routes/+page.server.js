@@ -1,0 +1,3 @@
+import { receipt } from "../receipt.js";
+
+export const load = async () => ({ receipt: await receipt() });
