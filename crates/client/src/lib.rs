@@ -31,6 +31,7 @@ mod proxy;
 mod record_file;
 mod route;
 mod tls;
+mod tokens;
 mod trade_window;
 mod websocket;
 
@@ -55,7 +56,9 @@ pub use tickproof_session::{
     AddressError, Cursor, CursorError, First, FirstError, History, Incomplete, IntervalError, Overlap, Place,
     RelaysError, check_relay, choose_relays, query_over, write_event_json,
 };
+pub use tickproof_tokens::KeyError;
 pub use tls::TrustError;
+pub use tokens::Tokens;
 use tokio::time::{Instant, Sleep};
 pub use trade_window::{TradeWindow, apply_amended};
 
@@ -64,6 +67,7 @@ use crate::datagrams::Datagrams;
 use crate::dial::Dialer;
 use crate::numbers::Numbers;
 use crate::proxy::Proxies;
+use crate::tokens::Renewal;
 
 /// How much is read from a connection at once.
 const READ_BYTES: usize = 64 * 1024;
@@ -91,6 +95,7 @@ pub struct Client {
     dialer: Dialer,
     connections: Vec<Connection>,
     datagrams: Datagrams,
+    renewal: Option<Renewal>,
     timer: Option<Pin<Box<Sleep>>>,
     buffer: Box<[u8]>,
     /// Since when the sockets have not been empty.
@@ -118,10 +123,14 @@ impl Client {
         Self::through(Dialer::new(Proxies::None), options)
     }
 
-    /// What makes further clients that use this one's proxies and trust its certificates.
+    /// What makes further clients that use this one's proxies and tokens, and trust its certificates.
     pub fn siblings(&self, options: Options) -> impl Fn() -> Self + Send + Sync + use<> {
-        let dialer = self.dialer.clone();
-        move || Self::through(dialer.clone(), options.clone())
+        let (dialer, tokens) = (self.dialer.clone(), self.renewal.as_ref().map(|it| it.tokens.clone()));
+        move || {
+            let mut sibling = Self::through(dialer.clone(), options.clone());
+            tokens.iter().for_each(|tokens| sibling.use_tokens(tokens.clone()));
+            sibling
+        }
     }
 
     fn through(dialer: Dialer, mut options: Options) -> Self {
@@ -135,6 +144,7 @@ impl Client {
             dialer,
             connections: Vec::new(),
             datagrams: Datagrams::default(),
+            renewal: None,
             timer: None,
             buffer: vec![0; READ_BYTES].into(),
             reading_since: None,
@@ -146,6 +156,11 @@ impl Client {
     /// Trusts these PEM certificates for `tls://` relays, in place of the system's.
     pub fn trust(&mut self, pem: &[u8]) -> Result<(), TrustError> {
         self.dialer.trust(pem)
+    }
+
+    /// Shows these tokens to the relays of a closed feed, and renews them for as long as it is polled.
+    pub fn use_tokens(&mut self, tokens: Tokens) {
+        self.renewal = Some(Renewal::start(tokens, &mut self.subscriber));
     }
 
     /// Adds a query whose results start now. Queries may be added and removed at any time.
@@ -307,6 +322,7 @@ impl Client {
     /// Carries out the subscriber's actions and writes what the sockets take. Returns whether there may be a new
     /// socket, which has yet to be polled.
     fn act(&mut self, context: &mut Context<'_>) -> bool {
+        self.renewal.iter_mut().for_each(|renewal| renewal.poll(&mut self.subscriber, context));
         let has_acted = self.carry_out();
         self.connections.iter_mut().for_each(|connection| connection.flush(context));
         self.datagrams.flush(context) || has_acted

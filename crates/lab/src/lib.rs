@@ -9,6 +9,7 @@ pub mod peers;
 mod replace;
 pub mod swarm;
 mod threads;
+mod tokens;
 pub mod workload;
 
 pub use {tickproof_market as market, tickproof_oracle as oracle};

@@ -12,8 +12,8 @@ use foldhash::fast::FixedState;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tickproof_core::{Digest, Epoch, FeedFile, Keyring, Seq, VerifiedHead};
-use tickproof_feed::read_epochs;
 use tickproof_feed::wire::{self, KeyedHead, Receipt, Reply, Request, Signed};
+use tickproof_feed::{Credentials, read_epochs};
 use tickproof_forest::SignedEpoch;
 use tokio::net::TcpStream;
 use tokio::task::JoinSet;
@@ -78,14 +78,14 @@ struct Contents {
 }
 
 impl Audit {
-    /// Starts on the current runtime. Epochs are read from `first` on.
-    pub fn start(feed: &FeedFile, first: Epoch) -> Self {
+    /// Starts on the current runtime. Epochs are read from `first` on. A closed feed needs `credentials`.
+    pub fn start(feed: &FeedFile, credentials: Option<Credentials>, first: Epoch) -> Self {
         let (notes, mut tasks) = (Arc::<Mutex<Notes>>::default(), JoinSet::new());
         for address in feed.upstreams.clone() {
-            let (feed, notes) = (feed.clone(), notes.clone());
+            let (feed, credentials, notes) = (feed.clone(), credentials.clone(), notes.clone());
             tasks.spawn(async move {
                 loop {
-                    let _ = listen(&feed, &address, &notes).await;
+                    let _ = listen(&feed, (&address, credentials.as_ref()), &notes).await;
                     sleep(RETRY).await;
                 }
             });
@@ -94,7 +94,7 @@ impl Audit {
         tasks.spawn(async move {
             let mut next = first;
             for address in file.upstreams.iter().cycle() {
-                let _ = read(&file, address, &mut next, &shared).await;
+                let _ = read(&file, (address, credentials.as_ref()), &mut next, &shared).await;
                 sleep(RETRY).await;
             }
         });
@@ -167,14 +167,21 @@ impl Contents {
     }
 }
 
-async fn connect(feed: &FeedFile, address: &str, link: bool) -> Result<(TcpStream, Keyring)> {
-    let socket = wire::connect(address, (feed.feed.id, 0), link, None).await?;
+/// An address, and what to show there.
+type Node<'a> = (&'a str, Option<&'a Credentials>);
+
+async fn connect(
+    feed: &FeedFile,
+    (address, credentials): Node<'_>,
+    link: bool,
+) -> Result<(TcpStream, Keyring)> {
+    let socket = wire::connect(address, (feed.feed.id, 0), link, credentials).await?;
     Ok((socket, Keyring::new(feed.feed, feed.lowest_serial)))
 }
 
 /// Notes one node's heads until the connection fails.
-async fn listen(feed: &FeedFile, address: &str, notes: &Mutex<Notes>) -> Result<()> {
-    let ((mut socket, mut keyring), clock) = (connect(feed, address, true).await?, Clock::start());
+async fn listen(feed: &FeedFile, node: Node<'_>, notes: &Mutex<Notes>) -> Result<()> {
+    let ((mut socket, mut keyring), clock) = (connect(feed, node, true).await?, Clock::start());
     let (mut heard_ns, mut newest) = (None, None);
     let mut hear = async || -> Result<()> {
         loop {
@@ -199,10 +206,10 @@ async fn listen(feed: &FeedFile, address: &str, notes: &Mutex<Notes>) -> Result<
 }
 
 /// Reads whole epochs in order from one node, until it fails to give one.
-async fn read(feed: &FeedFile, address: &str, next: &mut Epoch, notes: &Mutex<Notes>) -> Result<()> {
+async fn read(feed: &FeedFile, node: Node<'_>, next: &mut Epoch, notes: &Mutex<Notes>) -> Result<()> {
     loop {
         sleep(READ_EVERY).await;
-        let (mut socket, mut keyring) = connect(feed, address, false).await?;
+        let (mut socket, mut keyring) = connect(feed, node, false).await?;
         let to = notes.lock().sighted_ns.last_key_value().map_or(*next, |(newest, _)| *newest);
         let (from, mut packed) = (*next, Vec::new());
         let range = from..to.min(Epoch(from.0 + MAX_READ_EPOCHS));

@@ -45,7 +45,9 @@ pub async fn publish(
     let (publisher, mut acks) = Publisher::open(file, &format!("bench-{}", run.start_ns), Start::New).await?;
     let first_ms = run.market_ms(from_ns.max(clock.now_ns())) + 1;
     let first_epoch = run.feed.feed.epoch_at(run.market_time_ns(first_ms) - SECOND).unwrap_or_default();
-    let audit = Audit::start(&FeedFile { upstreams: nodes.to_vec(), ..run.feed.clone() }, first_epoch);
+    let credentials = run.operator()?.map(|operator| operator.visitor().credentials);
+    let audit =
+        Audit::start(&FeedFile { upstreams: nodes.to_vec(), ..run.feed.clone() }, credentials, first_epoch);
     let first_index = market.count_before(first_ms) as u64;
     let offering = tokio::spawn({
         let (market, slices) = (market.clone(), first_ms..run.market_ms(span.end));

@@ -1,11 +1,13 @@
 //! What every process of one benchmark run agrees on beforehand.
 
 use std::ops::Range;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use tickproof_core::FeedFile;
+use tickproof_exchange::Operator;
 
 use crate::market::Market;
 use crate::workload::Workload;
@@ -24,6 +26,9 @@ pub struct Run {
     pub feed: FeedFile,
     /// When the measurement starts.
     pub start_ns: u64,
+    /// On a closed feed, where `operator.toml` is on this machine.
+    #[serde(skip)]
+    pub operator_file: Option<PathBuf>,
 }
 
 impl Run {
@@ -31,7 +36,17 @@ impl Run {
     pub fn new(workload: Workload, feed: FeedFile, start_ns: u64) -> Result<Self> {
         ensure!(start_ns >= feed.feed.genesis_ns, "the start is before the feed's first epoch");
         workload.check_queries(&feed.feed)?;
-        Ok(Self { workload, feed, start_ns })
+        Ok(Self { workload, feed, start_ns, operator_file: None })
+    }
+
+    /// The same, if `network` is the folder that `init` wrote. A closed feed needs that.
+    pub fn in_folder(self, network: &Path) -> Self {
+        Self { operator_file: self.feed.closed.as_ref().map(|_| network.join("operator.toml")), ..self }
+    }
+
+    /// On a closed feed, who issues the subscribers' tokens and lets the audit in.
+    pub fn operator(&self) -> Result<Option<Operator>> {
+        self.operator_file.as_ref().map(Operator::load).transpose()
     }
 
     /// The measured span.

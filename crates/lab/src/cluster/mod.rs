@@ -240,9 +240,7 @@ impl Cluster {
         std::thread::scope(|scope| {
             let wait = |relay: NodeInfo| {
                 let problem = format!("{} is not ready", relay.name);
-                scope.spawn(move || {
-                    self.wait_for(&problem, || probe::relay(&relay.address, &self.feed_file.feed))
-                })
+                scope.spawn(move || self.wait_for(&problem, || probe::relay(&relay.address, &self.operator)))
             };
             let waits: Vec<_> = [Role::Relay, Role::Witness].into_iter().flat_map(wanted).map(wait).collect();
             waits.into_iter().try_for_each(|wait| wait.join().map_err(|_| anyhow!("a probe panicked"))?)

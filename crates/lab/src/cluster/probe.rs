@@ -10,9 +10,11 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::Deserialize;
 use tickproof_core::evidence::split_frame;
-use tickproof_core::{Digest, Epoch, Feed};
+use tickproof_core::{Digest, Epoch};
 use tickproof_exchange::{NodeStatus, Operator};
-use tickproof_protocol::{FeedPrefix, Intent, MAX_REPLY_BYTES, PREAMBLE, Reply, Request, Revision, Want};
+use tickproof_protocol::{
+    FeedPrefix, Intent, MAX_REPLY_BYTES, PREAMBLE, Reply, Request, Revision, Show, Want,
+};
 
 use crate::threads::joined;
 
@@ -20,10 +22,11 @@ use crate::threads::joined;
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Succeeds if the relay gets a new nonce signed, which shows that it follows the live feed.
-pub(super) fn relay(address: &str, feed: &Feed) -> Result<()> {
+pub(super) fn relay(address: &str, operator: &Operator) -> Result<()> {
+    let feed = operator.feed();
     let mut socket = TcpStream::connect(address)?;
     socket.set_read_timeout(Some(ANSWER_TIMEOUT + Duration::from_nanos(feed.epoch_ns) * 2))?;
-    let mut request = PREAMBLE.to_vec();
+    let mut request = Vec::new();
     let want = Want {
         counter: 0,
         feed: FeedPrefix::of(feed),
@@ -42,7 +45,7 @@ pub(super) fn relay(address: &str, feed: &Feed) -> Result<()> {
         entries: Vec::new(),
     };
     Request::Want(want).encode_frame(&mut request);
-    socket.write_all(&request)?;
+    socket.write_all(&[&PREAMBLE[..], &request].concat())?;
     let (mut received, mut chunk) = (Vec::new(), [0; 4096]);
     loop {
         while let Some((frame, length)) = split_frame(&received, MAX_REPLY_BYTES)? {
@@ -50,8 +53,15 @@ pub(super) fn relay(address: &str, feed: &Feed) -> Result<()> {
                 // It sends no evidence, not even its key, before the time proof.
                 Reply::Evidence(..) => return Ok(()),
                 Reply::Refused { reason, .. } => bail!("it refuses: {reason}"),
-                _ => drop(received.drain(..length)),
+                Reply::Extensions(extensions) if let Some(challenge) = extensions.challenge => {
+                    let ((key, token), mut show) = (crate::tokens::issue(operator, "readiness"), Vec::new());
+                    Request::Show(Show::sign(&token, &key, feed, address, challenge.cookie))
+                        .encode_frame(&mut show);
+                    socket.write_all(&[&show[..], &request].concat())?;
+                }
+                _ => {}
             }
+            received.drain(..length);
         }
         let length = socket.read(&mut chunk).map_err(|error| match error.kind() {
             io::ErrorKind::WouldBlock => anyhow!("it has not caught up with the feed"),

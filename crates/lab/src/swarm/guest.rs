@@ -132,6 +132,12 @@ impl Guest {
         }
     }
 
+    /// Gives it a token that outlasts the run.
+    pub fn hold(&mut self, (key, token): (tickproof_core::SecretKey, String), now_ns: u64) {
+        self.subscriber.hold_key(key);
+        self.subscriber.handle_token(Ok(&token), Duration::from_nanos(now_ns));
+    }
+
     pub fn tier(&self) -> Tier {
         Tier::of(self.is_live(), self.bytes)
     }

@@ -108,6 +108,8 @@ fn resolve(run: &Run) -> Result<Relays> {
 /// What the threads of one process share.
 struct Scene {
     run: Run,
+    /// On a closed feed, the issuer of each subscriber's token.
+    operator: Option<tickproof_exchange::Operator>,
     crowd: Crowd,
     clock: Clock,
     agendas: Agendas,
@@ -123,6 +125,7 @@ fn play(run: Run, crowd: Crowd, seats: &[u64], signatures: SignatureCache) -> Re
     let scene = Arc::new(Scene {
         agendas: Agendas::new(&run)?,
         relays: resolve(&run)?,
+        operator: run.operator()?,
         local_ports: local_ports()?,
         tables: Arc::default(),
         span: run.span(),

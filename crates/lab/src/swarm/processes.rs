@@ -32,6 +32,7 @@ pub struct Swarm {
 #[derive(Serialize, Deserialize)]
 struct Orders {
     run: Run,
+    operator_file: Option<PathBuf>,
     /// With this process's share of the threads.
     crowd: Crowd,
     seats: Vec<u64>,
@@ -60,7 +61,13 @@ impl Swarm {
             let orders = dir.path().join(format!("{number}.json"));
             let crowd =
                 Crowd { threads: ((crowd.threads + processes / 2) / processes).max(1), ..crowd.clone() };
-            let content = Orders { run: run.clone(), crowd, seats, signatures: signatures.clone() };
+            let content = Orders {
+                run: run.clone(),
+                operator_file: run.operator_file.clone(),
+                crowd,
+                seats,
+                signatures: signatures.clone(),
+            };
             fs::write(&orders, serde_json::to_vec(&content)?)?;
             let child = lifeline::attach(Command::new(program).args(["bench", "seats"]).arg(&orders)).spawn();
             Ok((child.with_context(|| format!("cannot run {}", program.display()))?, visits_path(&orders)))
@@ -92,8 +99,8 @@ impl Swarm {
 
 /// The child's side: plays the crowd that the file `orders` names, and writes what it saw beside it.
 pub fn serve_orders(orders: &Path) -> Result<()> {
-    let Orders { run, crowd, seats, signatures } = serde_json::from_slice(&fs::read(orders)?)?;
-    let visits = play(run, crowd, &seats, signatures::open(&signatures)?)?;
+    let Orders { run, operator_file, crowd, seats, signatures } = serde_json::from_slice(&fs::read(orders)?)?;
+    let visits = play(Run { operator_file, ..run }, crowd, &seats, signatures::open(&signatures)?)?;
     Ok(postcard::to_io(&visits, BufWriter::new(File::create(visits_path(orders))?))?.flush()?)
 }
 

@@ -127,7 +127,10 @@ impl Seat {
             until_ns: agenda.until_ns,
             ..Visit::default()
         };
-        self.guest = Some(Guest::new(options, visit, agenda.asks, self.outlet.clone()));
+        let guest = self.guest.insert(Guest::new(options, visit, agenda.asks, self.outlet.clone()));
+        if let Some(operator) = &scene.operator {
+            guest.hold(crate::tokens::issue(operator, &format!("seat-{seat}")), now_ns);
+        }
         Ok(())
     }
 }
