@@ -83,11 +83,9 @@ fn quotes_and_movers_are_those_that_release_0_6_0_signs() {
         let view = forest.extend(body, Vec::new(), &signer).unwrap();
         let quotes = view.quotes(epoch + 1).unwrap();
         all.put(&quotes.signed(false, true).statement.movers.as_ref().unwrap().to_bytes());
-        quotes.walk(&[0], |step| {
-            if let Step::Sibling(node) = step {
-                all.put(node);
-            }
-        });
+        let mut siblings = Vec::new();
+        quotes.put_paths(&[0], [&mut Vec::new(), &mut siblings], |_, _| {});
+        all.put(&siblings);
         trades = view.latest().unwrap().details.trade_count;
     }
     assert_eq!(format!("{:?}", all.finish()), QUOTES);

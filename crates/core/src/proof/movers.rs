@@ -58,11 +58,20 @@ impl Movers {
 
     /// What a lane's trades since some edge lie within, if its last price at that edge lay within these prices.
     #[inline]
-    fn widen(&self, lane: Fingerprint, (low, high): (Price, Price)) -> Option<(Price, Price)> {
+    fn widen(&self, lane: Fingerprint, prices: (Price, Price)) -> Option<(Price, Price)> {
+        // A search that does not stop early compares many at once.
+        let numbers = self.listed.iter().map(|listed| u16::from_ne_bytes(listed.0));
+        let is_listed = numbers.fold(false, |found, number| found | (number == u16::from_ne_bytes(lane.0)));
+        self.widen_unlisted(prices).filter(|_| !is_listed)
+    }
+
+    /// The same for any lane that is not listed.
+    #[inline]
+    pub fn widen_unlisted(&self, (low, high): (Price, Price)) -> Option<(Price, Price)> {
         let size = u128::from(low.0.unsigned_abs().max(high.0.unsigned_abs()).max(1));
         let reach = i64::try_from((size * u128::from(self.bound)).div_ceil(1 << REACH_BITS)).ok()?;
-        let is_bound = self.bound < u64::MAX && !self.listed.contains(&lane);
-        is_bound.then_some((Price(low.0.checked_sub(reach)?), Price(high.0.checked_add(reach)?)))
+        (self.bound < u64::MAX)
+            .then_some((Price(low.0.checked_sub(reach)?), Price(high.0.checked_add(reach)?)))
     }
 }
 

@@ -97,7 +97,11 @@ pub fn read_bars<'a>(
     reader: &mut Reader<'_>,
     table: impl Fn(u32) -> Option<&'a Totals>,
 ) -> Result<Vec<Bar>, Malformed> {
-    bars(reader, |lane| table(lane).map(|row| (row.close, row.scale)))?.collect()
+    let mut all = Vec::with_capacity(reader.clone().length()?);
+    for bar in bars(reader, |lane| table(lane).map(|row| (row.close, row.scale)))? {
+        all.push(bar?);
+    }
+    Ok(all)
 }
 
 /// The same one at a time, given each lane's last price and scale.

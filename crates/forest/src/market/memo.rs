@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tickproof_core::Digest;
 use tickproof_core::proof::table::Columns;
+use tickproof_core::proof::tile::Bar;
 
 use super::table::Table;
 use crate::prove::{CostlyBundles, Openings};
@@ -18,6 +19,8 @@ use crate::prove::{CostlyBundles, Openings};
 const MAX_PIECE_BYTES: usize = 16 << 20;
 /// Memory for tables: some hundreds of a thousand symbols. Each edge in use needs a step's worth.
 const MAX_TABLE_BYTES: usize = 48 << 20;
+/// Memory for tiles that have been read: some dozens of a wide market. Boards whose steps end at other edges share most.
+const MAX_TILE_BYTES: usize = 32 << 20;
 /// About what an entry takes beside its contents.
 const ENTRY_BYTES: usize = 256;
 
@@ -33,11 +36,16 @@ pub(crate) enum Piece {
 /// A piece, with the digest of its table's leaf.
 pub(crate) type PieceKey = (Digest, Piece);
 
+/// The bits of some pieces, and the length of their usual form.
+type PackedRun = (Arc<[u8]>, usize);
+
 /// Pieces and tables are remembered by the digest of a table's leaf, which tells one history from another.
 pub(crate) struct Memo {
     pub pieces: Newest<PieceKey, Arc<[u8]>>,
     /// Runs of pieces that are packed together.
-    pub packed: Newest<Arc<[PieceKey]>, Arc<[u8]>>,
+    pub packed: Newest<Arc<[PieceKey]>, PackedRun>,
+    /// By the leaf at a tile's end, and its height.
+    pub tiles: Newest<(Digest, u32), Arc<Vec<Bar>>>,
     pub tables: Newest<Digest, Table>,
     pub bundles: CostlyBundles,
     pub openings: Openings,
@@ -48,6 +56,7 @@ impl Default for Memo {
         Self {
             pieces: Newest::new(MAX_PIECE_BYTES),
             packed: Newest::new(MAX_PIECE_BYTES / 2),
+            tiles: Newest::new(MAX_TILE_BYTES),
             tables: Newest::new(MAX_TABLE_BYTES),
             bundles: CostlyBundles::default(),
             openings: Openings::default(),

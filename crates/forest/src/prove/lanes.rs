@@ -96,7 +96,7 @@ impl Lanes {
 
     #[inline]
     pub fn have_slots(&self, quotes: &Quotes) -> bool {
-        self.opened.iter().all(|(lane, _)| quotes.slot(*lane).is_some())
+        self.opened.iter().all(|(lane, _)| quotes.has_slot(*lane))
     }
 
     pub fn len(&self) -> usize {

@@ -251,7 +251,7 @@ impl Prover {
             Some(moved) => (moved?, Method::Held),
         };
         if stream.packs() {
-            self.tables.last.pack(view, &mut self.proofs);
+            self.tables.last.pack(view, &mut self.proofs)?;
         }
         if method == Method::Table {
             (stream.schedule.first, stream.siblings) = (next, Cursor::RENEWABLE);

@@ -9,6 +9,7 @@ use tickproof_core::codec::{Encoded, Put, Reader};
 use tickproof_core::merkle::Step;
 use tickproof_core::proof::log::flag;
 use tickproof_core::proof::node::PAGE_EPOCHS;
+use tickproof_core::proof::packed::tiles::MAX_TILES;
 use tickproof_core::proof::plan::Plan;
 use tickproof_core::proof::schedule::Schedule;
 use tickproof_core::proof::table::{Columns, PRICES_ONLY, column_digest, hash_scales};
@@ -16,12 +17,18 @@ use tickproof_core::proof::tile::{Bar, read_bars, tiling};
 use tickproof_core::proof::totals::Depth;
 use tickproof_core::{Digest, Format, Hasher, Tag};
 
-use super::packed::Layout;
+use super::packed::{Layout, Packed};
 use super::{Room, Stream};
 use crate::directory::{PathSink, Paths};
 use crate::market::{Item, Piece, Table, tiles_before};
+use crate::write::packed::{pack_hop, pack_tiles};
 use crate::write::{put_bars, put_changes, put_price_changes};
 use crate::{GENUINE, Unavailable, Unproven, View};
+
+/// A piece, with the digest of its table's leaf.
+type PieceKey = (Digest, Piece);
+/// The bits of some pieces, and the length of their usual form.
+type Bits<T> = (T, usize);
 
 /// The paths from one root of tables to the items that end at each edge.
 #[derive(Default)]
@@ -43,6 +50,8 @@ struct Update<'a> {
     piece_at: usize,
     /// Whether it shows [prices only](PRICES_ONLY).
     lacks_sums: bool,
+    /// Whether it is to be [packed](Layout::pack).
+    packs: bool,
     /// The path from the root to each leaf that the verifier will have computed, in that order.
     paths: Vec<Arc<[Step]>>,
 }
@@ -68,6 +77,7 @@ impl TablePaths {
         out.extend(PRICES_ONLY.iter().filter(|_| lacks_sums));
         let mut update = Update {
             lacks_sums,
+            packs: stream.packs(),
             known: self,
             view,
             plan,
@@ -176,7 +186,7 @@ impl Update<'_> {
             Err(Unproven::TooManyBytes) => {
                 self.out.truncate(bytes);
                 self.paths.truncate(paths);
-                self.known.last.pieces.truncate(paths);
+                self.known.last.pieces.retain(|piece| piece.place.start < bytes);
                 let mut to = window.start;
                 while to <= known.max(window.start) {
                     to = self.piece(window.clone(), to)?;
@@ -223,9 +233,29 @@ impl Update<'_> {
             return Ok(());
         }
         let held = Vec::from_iter(tiling(held));
-        tiling(window.clone())
-            .filter(|tile| !held.contains(tile))
-            .try_for_each(|tile| self.tile(tile, window.end))
+        let new = Vec::from_iter(tiling(window.clone()).filter(|tile| !held.contains(tile)));
+        let (view, end) = (self.view, window.end);
+        for tiles in new.chunks(MAX_TILES) {
+            let (leaf, start) = (leaf_at(view, end)?, self.out.len());
+            let keys =
+                Arc::from_iter(tiles.iter().map(|tile| (leaf, Piece::Tile(tile.end, height_of(tile)))));
+            let pack = || {
+                let bars = tiles.iter().map(|tile| read_tile(view, tile)).collect::<Result<Vec<_>, _>>()?;
+                let (bars, table) = (Vec::from_iter(bars.iter().map(|bars| &bars[..])), table(view, end)?);
+                Ok(pack_tiles(&bars, |lane| table.get(lane)).ok())
+            };
+            if let Some((bits, plain_bytes)) = self.packed(&keys, pack)? {
+                self.out.resize(start + plain_bytes, 0);
+                let (place, tiles) = (start..self.out.len(), Some((tiles.to_vec(), end)));
+                self.known.last.pieces.push(Packed { place, bits, tiles });
+            } else {
+                for (tile, key) in tiles.iter().zip(&*keys) {
+                    self.put(*key, |out| put_tile(view, tile, end, out))?;
+                }
+            }
+            tiles.iter().try_for_each(|tile| self.note_path(tile.end, Item::Tile(height_of(tile))))?;
+        }
+        Ok(())
     }
 
     fn move_table(&mut self, mut from: u64, to: u64, depth: Depth) -> Result<(), Unproven> {
@@ -237,18 +267,28 @@ impl Update<'_> {
         Ok(())
     }
 
-    /// Writes a piece that ends in `item` at edge `end`, and notes its path.
+    /// The packed form of some pieces, if it packs and they have one.
+    fn packed(
+        &self,
+        keys: &Arc<[PieceKey]>,
+        pack: impl FnOnce() -> Result<Option<Bits<Vec<u8>>>, Unavailable>,
+    ) -> Result<Option<Bits<Arc<[u8]>>>, Unavailable> {
+        let known = &self.view.memo.packed;
+        if !self.packs {
+            return Ok(None);
+        } else if let Some(packed) = known.get(keys) {
+            return Ok(Some(packed));
+        }
+        let packed = pack()?.map(|(bits, plain_bytes)| (Arc::<[u8]>::from(bits), plain_bytes));
+        Ok(packed.inspect(|packed| known.insert(keys.clone(), packed, packed.0.len())))
+    }
+
+    /// Writes a piece in its usual form.
     fn put(
         &mut self,
-        (end, item): (u64, Item),
-        (edge, piece): (u64, Piece),
+        key: PieceKey,
         build: impl FnOnce(&mut Vec<u8>) -> Result<(), Unavailable>,
     ) -> Result<(), Unproven> {
-        let key = (
-            self.view.with_tables(edge, |tables| tables.leaves[((edge - 1) % PAGE_EPOCHS) as usize])?,
-            piece,
-        );
-        let start = self.out.len();
         if let Some(bytes) = self.view.memo.pieces.get(&key) {
             self.out.extend_from_slice(&bytes);
         } else {
@@ -257,9 +297,16 @@ impl Update<'_> {
             self.out.extend_from_slice(&bytes);
             self.view.memo.pieces.insert(key, &bytes[..].into(), bytes.len());
         }
-        if self.out.len() > self.full_at {
-            return Err(Unproven::TooManyBytes);
-        }
+        self.check_size()
+    }
+
+    fn check_size(&self) -> Result<(), Unproven> {
+        if self.out.len() > self.full_at { Err(Unproven::TooManyBytes) } else { Ok(()) }
+    }
+
+    /// Notes the path of a piece that has been written, and ends in `item` at edge `end`.
+    fn note_path(&mut self, end: u64, item: Item) -> Result<(), Unproven> {
+        self.check_size()?;
         let path = match self.known.paths.entry((end, item)) {
             Entry::Occupied(known) => known.into_mut(),
             Entry::Vacant(place) => {
@@ -267,14 +314,14 @@ impl Update<'_> {
             }
         };
         self.paths.push(path.clone());
-        self.known.last.pieces.push((start..self.out.len(), key));
         Ok(())
     }
 
     fn hop(&mut self, from: Option<u64>, to: u64, depth: Depth) -> Result<(), Unproven> {
         let (view, columns) =
             (self.view, if self.lacks_sums { Columns::Prices } else { Columns::UpTo(depth) });
-        self.put((to, Item::Table), (to, Piece::Hop(from, columns)), |out| {
+        let (key, start) = ((leaf_at(view, to)?, Piece::Hop(from, columns)), self.out.len());
+        self.put(key, |out| {
             let (era, is_old) = view.with_tables(to, |tables| (tables.era, tables.items.is_empty()))?;
             let old = from
                 .filter(|from| *from > era)
@@ -302,21 +349,42 @@ impl Update<'_> {
                 hash_scales(&mut Hasher::new(Tag::Values), &new.rows).finish().encode(out);
             }
             Ok(())
-        })
-    }
-
-    /// Writes a tile against the table at edge `end`.
-    fn tile(&mut self, epochs: Range<u64>, end: u64) -> Result<(), Unproven> {
-        let (view, height) = (self.view, (epochs.end - epochs.start).ilog2());
-        self.put((epochs.end, Item::Tile(height)), (end, Piece::Tile(epochs.end, height)), |out| {
-            let (bars, table) = (read_tile(view, epochs.end, height)?, table(view, end)?);
-            put_bars(&bars, |lane| table.get(lane), out);
-            Ok(())
-        })
+        })?;
+        let (place, plain) = (start..self.out.len(), &self.out[start..]);
+        let packed =
+            self.packed(&[key].into(), || Ok(pack_hop(plain, columns).ok().zip(Some(plain.len()))))?;
+        self.known.last.pieces.extend(packed.map(|(bits, _)| Packed { place, bits, tiles: None }));
+        self.note_path(to, Item::Table)
     }
 }
 
-fn read_tile(view: &View, end: u64, height: u32) -> Result<Vec<Bar>, Unavailable> {
+/// The digest of the leaf of the table at edge `end`.
+fn leaf_at(view: &View, end: u64) -> Result<Digest, Unavailable> {
+    view.with_tables(end, |tables| tables.leaves[((end - 1) % PAGE_EPOCHS) as usize])
+}
+
+fn height_of(tile: &Range<u64>) -> u32 {
+    (tile.end - tile.start).ilog2()
+}
+
+/// Writes a tile against the table at edge `end`.
+pub(super) fn put_tile(
+    view: &View,
+    tile: &Range<u64>,
+    end: u64,
+    out: &mut Vec<u8>,
+) -> Result<(), Unavailable> {
+    let (bars, table) = (read_tile(view, tile)?, table(view, end)?);
+    put_bars(&bars, |lane| table.get(lane), out);
+    Ok(())
+}
+
+fn read_tile(view: &View, tile: &Range<u64>) -> Result<Arc<Vec<Bar>>, Unavailable> {
+    let (end, height) = (tile.end, height_of(tile));
+    let key = (leaf_at(view, end)?, height);
+    if let Some(bars) = view.memo.tiles.get(&key) {
+        return Ok(bars);
+    }
     let (page, index) =
         ((end - 1) / PAGE_EPOCHS, tiles_before(((end - 1) % PAGE_EPOCHS) as usize) + height as usize);
     let stored: Arc<[u8]> = if page < view.pages() {
@@ -325,7 +393,12 @@ fn read_tile(view: &View, end: u64, height: u32) -> Result<Vec<Bar>, Unavailable
         view.state.market.tiles[index].clone()
     };
     let table = table(view, end)?;
-    Ok(read_bars(&mut Reader::new(&stored), |lane| table.get(lane)).expect(GENUINE))
+    let bars = Arc::new(read_bars(&mut Reader::new(&stored), |lane| table.get(lane)).expect(GENUINE));
+    // No other window is likely to have a tile of one epoch.
+    if height > 0 {
+        view.memo.tiles.insert(key, &bars, bars.capacity() * size_of::<Bar>());
+    }
+    Ok(bars)
 }
 
 /// Writes the subtree that some leaves lie in, given their steps down from its root and their indices.

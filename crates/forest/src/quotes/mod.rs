@@ -26,6 +26,7 @@ use std::sync::Arc;
 
 use tickproof_core::proof::quote::{Quote, Salt};
 use tickproof_core::proof::quoted::{SignedStatement, Statement};
+use tickproof_core::proof::totals::Totals;
 use tickproof_core::{Feed, Head, SignedHead, Signer, Stint};
 
 pub(crate) use self::agreed::Permit;
@@ -33,8 +34,7 @@ pub use self::attestation::Attestation;
 use self::sheet::Sheet;
 pub(crate) use self::sheet::{Basis, Unsalted};
 pub(crate) use self::trail::{Trading, Trail};
-use self::tree::SaltedTree;
-pub use self::tree::Step;
+use self::tree::{MAX_SLOTS, SaltedTree};
 use crate::View;
 use crate::threads::Threads;
 
@@ -82,16 +82,38 @@ impl Quotes {
         self.sheet.slot(lane)
     }
 
+    /// Whether it has one. In most markets that needs no look at the lane.
+    #[inline]
+    pub fn has_slot(&self, lane: u32) -> bool {
+        if self.tree.slots() < MAX_SLOTS {
+            (lane as usize) < self.tree.slots()
+        } else {
+            self.slot(lane).is_some()
+        }
+    }
+
     /// A lane's quote, if it has a slot.
     #[inline]
     pub fn quote(&self, lane: u32) -> Option<Quote<'_>> {
         self.sheet.quote(lane)
     }
 
-    /// Passes `each` the nodes of the paths to some `slots` in pre-order. Those must rise, and there must be one.
+    /// The totals in that.
     #[inline]
-    pub fn walk(&self, slots: &[u32], mut each: impl FnMut(Step<'_>)) {
-        self.tree.walk(slots, &mut each);
+    pub fn totals(&self, lane: u32) -> Option<&Totals> {
+        self.sheet.change_since(&self.sheet, lane).map(|([_, totals], _)| totals)
+    }
+
+    /// Appends the codes and the nodes of the paths to some `slots`, as a frame has them. The slots must rise, and there must
+    /// be one. `put_leaf` appends the leaf of the slot with an index among them.
+    #[inline]
+    pub fn put_paths(
+        &self,
+        slots: &[u32],
+        out: [&mut Vec<u8>; 2],
+        put_leaf: impl FnMut(usize, &mut Vec<u8>),
+    ) {
+        self.tree.put_paths(slots, out, put_leaf);
     }
 
     /// Fetches the lowest siblings above a slot.

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use rand::prelude::*;
 use tempfile::TempDir;
 use tickproof_core::codec::Encoded;
+use tickproof_core::codec::Reader;
 use tickproof_core::proof::movers::{Fingerprint, Movers};
 use tickproof_core::proof::quote::{ADDRESSES, Bar, HORIZONS, LONGEST_HORIZON, ROOT_ADDRESS, Salt, Short};
 use tickproof_core::proof::stats::Stats;
@@ -143,24 +144,24 @@ fn climb(tree: &SaltedTree, salt: &Salt, slots: &[u32], digests: &[Digest]) -> S
     fn node(
         address: u32,
         salt: &Salt,
-        steps: &mut impl Iterator<Item = Result<Option<Digest>, Short>>,
+        codes: &mut impl Iterator<Item = u8>,
+        nodes: &mut Reader<'_>,
     ) -> Short {
         assert!(address < ADDRESSES);
-        match steps.next().unwrap() {
-            Ok(Some(digest)) => salt.leaf(address, &digest),
-            Ok(None) => salt.pair(address, &[0, 1].map(|side| node(2 * address + side, salt, steps))),
-            Err(sibling) => sibling,
+        let code = codes.next().unwrap();
+        if code == 0 {
+            return salt.leaf(address, &Digest(nodes.array().unwrap()));
         }
+        let child = |side: u32| match code >> side & 1 {
+            0 => nodes.array().unwrap(),
+            _ => node(2 * address + side, salt, codes, nodes),
+        };
+        salt.pair(address, &[0, 1].map(child))
     }
-    let mut steps = Vec::new();
-    tree.walk(slots, &mut |step| {
-        steps.push(match step {
-            Step::Fork(..) => Ok(None),
-            Step::Leaf(index) => Ok(Some(digests[index])),
-            Step::Sibling(sibling) => Err(*sibling),
-        });
-    });
-    node(ROOT_ADDRESS, salt, &mut steps.into_iter())
+    let (mut codes, mut nodes) = (Vec::new(), Vec::new());
+    tree.put_paths(slots, [&mut codes, &mut nodes], |nth, out| out.extend(digests[nth].0));
+    let mut codes = codes.iter().flat_map(|byte| [0, 2, 4, 6].map(|shift| byte >> shift & 3));
+    node(ROOT_ADDRESS, salt, &mut codes, &mut Reader::new(&nodes))
 }
 
 #[test]

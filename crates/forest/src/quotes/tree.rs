@@ -19,15 +19,28 @@ const RUN_SLOTS: usize = 2048;
 /// About how many leaves one thread hashes in a microsecond, with the nodes above them.
 const SLOTS_A_MICRO: usize = 15;
 
-/// A node of some paths.
-#[derive(Clone, Copy, Debug)]
-pub enum Step<'a> {
-    /// An inner node, and whether the paths open its left child and its right.
-    Fork(bool, bool),
-    /// The leaf at the slot with this index among those that were given.
-    Leaf(usize),
-    /// A node that they do not open.
-    Sibling(&'a Short),
+/// The heights above a leaf whose siblings are fetched. The higher ones are shared by many, and so at hand.
+const FETCHED_HEIGHTS: u32 = 7;
+
+/// Paths in the making.
+struct Paths<'a, L> {
+    /// Two bits for each opened node, of which the newest are yet to be appended.
+    codes: &'a mut Vec<u8>,
+    word: u64,
+    bits: u32,
+    nodes: &'a mut Vec<u8>,
+    put_leaf: L,
+}
+
+impl<L> Paths<'_, L> {
+    #[inline]
+    fn put_code(&mut self, left: bool, right: bool) {
+        self.word |= (u64::from(left) | u64::from(right) << 1) << self.bits;
+        self.bits = (self.bits + 2) % u64::BITS;
+        if self.bits == 0 {
+            self.codes.extend_from_slice(&std::mem::take(&mut self.word).to_le_bytes());
+        }
+    }
 }
 
 pub(super) struct SaltedTree {
@@ -63,61 +76,81 @@ impl SaltedTree {
         size_of_val(&self.pairs[..])
     }
 
+    /// How many leaves it has.
+    #[inline]
+    pub fn slots(&self) -> usize {
+        self.pairs.len() + 1
+    }
+
     #[inline]
     pub fn fetch_path(&self, slot: u32) {
-        const NEAR: usize = 8;
-        let first = ((slot as usize + 1) / NEAR * NEAR).saturating_sub(1).min(self.pairs.len());
-        fetch(&self.pairs[first..self.pairs.len().min(first + NEAR)]);
+        for height in 0..FETCHED_HEIGHTS {
+            let middle = ((slot as usize + 1) >> height | 1) << height;
+            self.pairs.get(middle.wrapping_sub(2)).inspect(|pair| fetch(&pair[0][0]));
+        }
     }
 
     #[inline]
-    pub fn walk(&self, slots: &[u32], each: &mut impl FnMut(Step<'_>)) {
-        self.walk_under(0, self.pairs.len() as u32 + 1, slots, 0, each);
+    pub fn put_paths(
+        &self,
+        slots: &[u32],
+        [codes, nodes]: [&mut Vec<u8>; 2],
+        put_leaf: impl FnMut(usize, &mut Vec<u8>),
+    ) {
+        let mut paths = Paths { codes, word: 0, bits: 0, nodes, put_leaf };
+        self.put_under(0..self.slots() as u32, slots, 0, &mut paths);
+        paths.codes.extend_from_slice(&paths.word.to_le_bytes()[..paths.bits.div_ceil(u8::BITS) as usize]);
     }
 
-    /// The same under the node over the slots from `start` to before `end`. So many of all the slots lie `before` it.
-    fn walk_under(
+    /// The same `under` the node over some slots. So many of all the wanted slots lie `before` it.
+    fn put_under(
         &self,
-        start: u32,
-        end: u32,
+        under: Range<u32>,
         slots: &[u32],
         before: usize,
-        each: &mut impl FnMut(Step<'_>),
+        paths: &mut Paths<'_, impl FnMut(usize, &mut Vec<u8>)>,
     ) {
         if let [slot] = *slots {
-            return self.walk_to(slot, start..end, before, each);
+            return self.put_path(slot, under, before, paths);
         }
-        let middle = split(start, end);
+        let middle = split(under.start, under.end);
         let (lefts, rights) = slots.split_at(slots.partition_point(|slot| *slot < middle));
         let [left, right] = &self.pairs[middle as usize - 1];
-        each(Step::Fork(!lefts.is_empty(), !rights.is_empty()));
+        paths.put_code(!lefts.is_empty(), !rights.is_empty());
         match lefts {
-            [] => each(Step::Sibling(left)),
-            _ => self.walk_under(start, middle, lefts, before, each),
+            [] => paths.nodes.extend_from_slice(left),
+            _ => self.put_under(under.start..middle, lefts, before, paths),
         }
         match rights {
-            [] => each(Step::Sibling(right)),
-            _ => self.walk_under(middle, end, rights, before + lefts.len(), each),
+            [] => paths.nodes.extend_from_slice(right),
+            _ => self.put_under(middle..under.end, rights, before + lefts.len(), paths),
         }
     }
 
-    /// The same for one slot, on whose own path most nodes lie.
+    /// The same for one slot, on whose own path most nodes lie. Its turns are as good as random, so none is a branch.
     #[inline]
-    fn walk_to(&self, slot: u32, mut under: Range<u32>, before: usize, each: &mut impl FnMut(Step<'_>)) {
-        let (mut rights, mut count) = ([&self.root; ADDRESSES.ilog2() as usize], 0);
-        while under.len() > 1 {
-            let middle = split(under.start, under.end);
-            let [left, right] = &self.pairs[middle as usize - 1];
-            each(Step::Fork(slot < middle, slot >= middle));
-            if slot < middle {
-                (rights[count], count, under.end) = (right, count + 1, middle);
-            } else {
-                each(Step::Sibling(left));
-                under.start = middle;
-            }
+    fn put_path(
+        &self,
+        slot: u32,
+        Range { mut start, mut end }: Range<u32>,
+        before: usize,
+        paths: &mut Paths<'_, impl FnMut(usize, &mut Vec<u8>)>,
+    ) {
+        let (mut rights, mut count) = ([0u16; ADDRESSES.ilog2() as usize + 1], 0);
+        while end - start > 1 {
+            let middle = split(start, end);
+            let is_left = slot < middle;
+            paths.put_code(is_left, !is_left);
+            paths.nodes.extend_from_slice(&self.pairs[middle as usize - 1][0]);
+            paths.nodes.truncate(paths.nodes.len() - size_of::<Short>() * usize::from(is_left));
+            (rights[count], count) = (middle as u16 - 1, count + usize::from(is_left));
+            (start, end) = std::hint::select_unpredictable(is_left, (start, middle), (middle, end));
         }
-        each(Step::Leaf(before));
-        rights[..count].iter().rev().for_each(|right| each(Step::Sibling(right)));
+        paths.put_code(false, false);
+        (paths.put_leaf)(before, paths.nodes);
+        for pair in rights[..count].iter().rev() {
+            paths.nodes.extend_from_slice(&self.pairs[usize::from(*pair)][1]);
+        }
     }
 }
 

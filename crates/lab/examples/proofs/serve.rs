@@ -130,27 +130,30 @@ impl Counter {
 
 pub fn run(mut workload: Workload, subscribers: u64, seconds: u64) -> Result<()> {
     let history = workload.history.as_millis() as u64 / EPOCH_MS;
-    workload.market.burst.clear();
+    workload.market.burst.iter_mut().for_each(|burst| burst.at += workload.history);
     let mut tape = Tape::new(Market::new(&workload.market, workload.seed)?, history)?;
     let (feed, market) = (tape.feed, &tape.market);
-    let templates: Vec<_> = workload
+    let templates: Vec<Vec<_>> = workload
         .subscribers
         .iter()
-        .map(|group| Template::new(&group.interest(), market))
+        .map(|group| {
+            group.interests().map(|it| Ok((Template::new(&it, market)?, it.per_connection))).collect()
+        })
         .collect::<Result<_>>()?;
     let member = |prover: &mut Prover, number: u64| -> Result<Member> {
         let group = workload.group_of(number * 7919 % subscribers, subscribers);
         let random = &mut Random::keyed(workload.seed, number);
         let (start, view) = (Epoch(history - 1 - random.below(EPOCHS_A_SECOND)), tape.forest.view());
-        let query = |_| {
-            let text = templates[group].draw(market, (history * EPOCH_MS) as i64, random);
+        let query = |template: &Template| {
+            let text = template.draw(market, (history * EPOCH_MS) as i64, random);
             let plan = Plan::new(&feed, &text.parse()?)?;
             let schedule = plan.schedule(plan.align(start));
             let mut stream = Stream::new(plan, schedule.cursor(schedule.start_of(schedule.first), false))?;
             while prover.advance(&view, &mut stream, 0, &mut Vec::new())? {}
             Ok((text, stream.cursor()))
         };
-        let queries = (0..workload.subscribers[group].per_connection).map(query).collect::<Result<_>>()?;
+        let asked = templates[group].iter().flat_map(|(template, count)| (0..*count).map(move |_| template));
+        let queries = asked.map(query).collect::<Result<_>>()?;
         Ok(Member { group, queries, counter: 0 })
     };
     let members =

@@ -7,7 +7,7 @@ use tickproof_core::query::MAX_NAMED_LANES;
 
 use super::pieces::Pieces;
 use super::step::Update;
-use crate::quotes::{Quotes, Step};
+use crate::quotes::Quotes;
 use crate::{Stream, View};
 
 /// About what a lane takes with its share of the paths.
@@ -111,38 +111,10 @@ impl Frame {
         }
         codes.clear();
         nodes.clear();
-        let mut codes = Codes { bytes: codes, word: 0, bits: 0 };
-        quotes.walk(
-            slots,
-            #[inline(always)]
-            |step| match step {
-                Step::Sibling(digest) => nodes.extend_from_slice(digest),
-                Step::Fork(left, right) => codes.put(u64::from(left) | u64::from(right) << 1),
-                Step::Leaf(nth) => {
-                    codes.put(0);
-                    let Wanted { lane, age, number } = wanted[order[nth] as usize & (i32::MAX as usize)];
-                    pieces.put(view, quotes, lane, (age > 0).then_some((age, number)), nodes);
-                }
-            },
-        );
-        codes.bytes.extend_from_slice(&codes.word.to_le_bytes()[..codes.bits.div_ceil(u8::BITS) as usize]);
-    }
-}
-
-/// Two bits for each opened node, of which the newest are yet to be appended.
-struct Codes<'a> {
-    bytes: &'a mut Vec<u8>,
-    word: u64,
-    bits: u32,
-}
-
-impl Codes<'_> {
-    #[inline]
-    fn put(&mut self, code: u64) {
-        (self.word, self.bits) = (self.word | code << self.bits, (self.bits + 2) % u64::BITS);
-        if self.bits == 0 {
-            self.bytes.extend_from_slice(&std::mem::take(&mut self.word).to_le_bytes());
-        }
+        quotes.put_paths(slots, [codes, nodes], |nth, out| {
+            let Wanted { lane, age, number } = wanted[order[nth] as usize & (i32::MAX as usize)];
+            pieces.put(view, quotes, lane, (age > 0).then_some((age, number)), out);
+        });
     }
 }
 

@@ -29,32 +29,34 @@ pub(super) struct Scratch {
     frame: Frame,
     pieces: Pieces,
     tail: Vec<u8>,
+    /// The lanes that are being fetched, and the ages of their totals.
+    coming: Vec<(u32, u16)>,
 }
 
 impl Scratch {
-    /// For the lanes of some streams that hold quotes, fetches the foot of the path, and the piece or what it is made from.
+    /// For the lanes of some streams that hold quotes, fetches the piece, or else what it is made from and the foot of the
+    /// path. Whoever has made the piece has read that path.
     #[inline]
-    pub fn fetch(&self, view: &View, streams: &[&Stream]) {
-        let Some(quotes) = view.quotes(view.end().0) else { return };
-        let held = streams.iter().filter(|stream| stream.holding == Holding::Totals);
-        let held = held.filter_map(|stream| Some((stream.lanes.known(), view.held_quotes(stream.known)?)));
-        let held = SmallVec::<[_; 8 * USUAL_STREAMS]>::from_iter(held);
-        let each = |visit: &mut dyn FnMut(u32, u16, &Quotes)| {
-            for (lanes, earlier) in &held {
-                let age = (quotes.edge() - earlier.edge()) as u16;
-                lanes.iter().take(MAX_LANES).for_each(|(lane, _)| visit(*lane, age, earlier));
+    pub fn fetch(&mut self, view: &View, streams: &[&Stream]) {
+        let (Some(quotes), Self { pieces, coming, .. }) = (view.quotes(view.end().0), self) else { return };
+        coming.clear();
+        for stream in streams.iter().filter(|stream| stream.holding == Holding::Totals) {
+            let Ok(age) = u16::try_from(quotes.edge() - stream.known) else { continue };
+            coming.extend(stream.lanes.known().iter().take(MAX_LANES).map(|(lane, _)| (*lane, age)));
+        }
+        coming.iter().for_each(|&(lane, age)| pieces.fetch(view, quotes, lane, age));
+        coming.retain(|&(lane, age)| !pieces.has(view, quotes, lane, age));
+        let each = |visit: &mut dyn FnMut(u32, &Quotes)| {
+            for lanes in coming.chunk_by(|(_, one), (_, other)| one == other) {
+                let earlier = view.held_quotes(quotes.edge() - u64::from(lanes[0].1));
+                earlier.inspect(|earlier| lanes.iter().for_each(|(lane, _)| visit(*lane, earlier)));
             }
         };
-        each(&mut |lane, age, earlier| {
-            self.pieces.fetch(view, quotes, lane, age);
+        each(&mut |lane, earlier| [quotes, earlier].iter().for_each(|quotes| quotes.sheet.fetch_row(lane)));
+        each(&mut |lane, earlier| {
+            quotes.sheet.fetch_numbers(lane, true);
+            earlier.sheet.fetch_numbers(lane, false);
             quotes.slot(lane).inspect(|slot| quotes.fetch_path(*slot));
-            [quotes, earlier].iter().for_each(|quotes| quotes.sheet.fetch_row(lane));
-        });
-        each(&mut |lane, age, earlier| {
-            if !self.pieces.has(view, quotes, lane, age) {
-                quotes.sheet.fetch_numbers(lane, true);
-                earlier.sheet.fetch_numbers(lane, false);
-            }
         });
     }
 }

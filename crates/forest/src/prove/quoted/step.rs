@@ -8,7 +8,7 @@ use tickproof_core::proof::pass::{Pass, Use};
 use tickproof_core::proof::plan::Plan;
 use tickproof_core::proof::quote::HORIZONS;
 use tickproof_core::proof::quoted::entered;
-use tickproof_core::query::Filter;
+use tickproof_core::query::{Bounds, Filter, Overlap};
 
 use super::super::{REPLAYED_STEP, Stream};
 use crate::View;
@@ -185,16 +185,23 @@ impl Stream {
         if plan.filter.price == Filter::ALL.price || !statement.serves_by_movers(plan, schedule, *from) {
             return None;
         }
-        let advanced =
-            |drift: &Drift| drift.advanced(quotes.edge(), statement.movers.as_ref()?, &plan.filter);
-        if let Holding::Drifts(drifts) = &self.holding {
-            return drifts.iter().map(advanced).collect();
+        let (movers, mut drifts) = (statement.movers.as_ref()?, SmallVec::new());
+        if let Holding::Drifts(held) = &self.holding {
+            for drift in held {
+                drifts.push(drift.advanced(quotes.edge(), movers, &plan.filter)?);
+            }
+            return Some(drifts);
         }
-        let seeded = |lane| {
-            let quote = base?.quote(lane).filter(|quote| quote.totals.sums.count > 0)?;
-            advanced(&Drift::at(Fingerprint::of(quote.name.text), *from, quote.totals.close))
-        };
-        let drifts: SmallVec<_> = self.lanes.wanted(&view.state, plan).map(seeded).collect::<Option<_>>()?;
+        for lane in self.lanes.wanted(&view.state, plan) {
+            let totals = base?.totals(lane).filter(|totals| totals.sums.count > 0)?;
+            // An alert near its price comes here in every epoch, and is spared the lane's name and its hash.
+            let bounds =
+                Bounds { price: movers.widen_unlisted((totals.close, totals.close))?, qty: Filter::ALL.qty };
+            let name =
+                (plan.filter.overlap(&bounds) == Overlap::Outside).then(|| view.state.names.get(lane))?;
+            let drift = Drift::at(Fingerprint::of(name), *from, totals.close);
+            drifts.push(drift.advanced(quotes.edge(), movers, &plan.filter)?);
+        }
         (drifts.len() == plan.symbols.as_ref()?.len()).then_some(drifts)
     }
 }

@@ -1,14 +1,18 @@
 //! Packs hops and tiles.
 
+use tickproof_core::Price;
 use tickproof_core::codec::{Malformed, Reader};
 use tickproof_core::proof::packed::hop::{Change, Hop, Start};
 use tickproof_core::proof::packed::tiles::{Lane, MAX_TILES, Tiles};
+use tickproof_core::proof::stats::Scale;
 use tickproof_core::proof::table::{Columns, IDLE_RUN};
-use tickproof_core::proof::tile::Steps;
-use tickproof_core::proof::totals::Depth;
+use tickproof_core::proof::tile::{Bar, Steps};
+use tickproof_core::proof::totals::{Depth, Totals};
 
 use super::TOO_WIDE;
 use super::bits::BitWriter;
+use crate::integers::offsets;
+use crate::unit::Unit;
 
 /// Packs a hop that reads these `columns`.
 pub fn pack_hop(plain: &[u8], columns: Columns) -> Result<Vec<u8>, Malformed> {
@@ -49,45 +53,88 @@ pub fn pack_hop(plain: &[u8], columns: Columns) -> Result<Vec<u8>, Malformed> {
     Ok(bits.finish())
 }
 
-/// Packs up to [`MAX_TILES`] tiles, which lie end to end.
-pub fn pack_tiles(plain: &[u8]) -> Result<Vec<u8>, Malformed> {
-    let (reader, mut counts, mut tiles) = (&mut Reader::new(plain), Vec::new(), Vec::new());
-    // For each lane, a bit for each tile that has it.
-    let (mut masks, mut has_billionths) = (Vec::<u32>::new(), false);
-    while !reader.is_empty() {
-        let (count, mut next) = (reader.length()?, 0);
-        let mut bars = Vec::with_capacity(count);
-        for _ in 0..count {
-            let (skipped, bar) = Steps::read(reader)?;
-            // Two prices can lie further apart than any one from zero.
-            if bar.high < 0 {
-                return Err(TOO_WIDE);
-            }
-            next += skipped as usize + 1;
-            masks.resize(masks.len().max(next), 0);
-            masks[next - 1] |= 1 << tiles.len();
-            has_billionths |= bar.is_in_billionths;
-            bars.push(bar);
-        }
-        counts.push(count as u64);
-        tiles.push(bars.into_iter());
-    }
+/// Packs up to [`MAX_TILES`] tiles against a `table`. Also returns what [`put_bars`](crate::write::put_bars) takes for them.
+pub fn pack_tiles<'a>(
+    tiles: &[&[Bar]],
+    table: impl Fn(u32) -> Option<&'a Totals>,
+) -> Result<(Vec<u8>, usize), Malformed> {
     assert!(tiles.len() <= MAX_TILES);
-    let mut bits = BitWriter::with_room(plain.len());
-    let (mut layout, mut gap, mut lane) =
-        (Tiles::start(&mut bits, &counts, has_billionths), 0, Lane::default());
+    // For each lane, a bit for each tile that has it.
+    let lanes = tiles.iter().filter_map(|bars| bars.last()).map(|last| last.lane as usize + 1).max();
+    let mut masks = vec![0u16; lanes.unwrap_or(0)];
+    for (tile, bars) in tiles.iter().enumerate() {
+        bars.iter().for_each(|bar| masks[bar.lane as usize] |= 1 << tile);
+    }
+    // Rows lie all over a large table, so all are read first, where their cache misses overlap.
+    let traded = (0..).zip(&masks).filter(|(_, mask)| **mask != 0);
+    let bases = Vec::from_iter(traded.map(|(lane, _)| table(lane).map(|row| (row.close, row.scale))));
+    // Hardly any tile has a bar in billionths, and saying so spares each bar a bit.
+    pack_bars(tiles, &masks, &bases, false).or_else(|_| pack_bars(tiles, &masks, &bases, true))
+}
+
+fn pack_bars(
+    tiles: &[&[Bar]],
+    masks: &[u16],
+    bases: &[Option<(Price, Scale)>],
+    has_billionths: bool,
+) -> Result<(Vec<u8>, usize), Malformed> {
+    let counts = Vec::from_iter(tiles.iter().map(|bars| bars.len() as u64));
+    let mut bits = BitWriter::with_room(3 * counts.iter().sum::<u64>() as usize);
+    let (mut layout, mut bases) = (Tiles::start(&mut bits, &counts, has_billionths), bases.iter());
+    // Each tile's bars that are left, and the lane after its last.
+    let mut left = Vec::from_iter(tiles.iter().map(|bars| (bars.iter(), 0)));
+    let (mut plain_bytes, mut gap) = (counts.iter().copied().map(varint_bytes).sum::<usize>(), 0);
+    let mut lane = Lane::default();
     for run in masks.chunk_by(|one, other| (*one == 0) == (*other == 0)) {
         if run[0] == 0 {
             gap = run.len();
             continue;
         }
         layout.run(&mut bits, gap as u64, run.len() as u64);
-        for mask in run {
-            for ((tile, bars), bar) in tiles.iter_mut().enumerate().zip(&mut lane) {
-                *bar = if mask >> tile & 1 == 1 { bars.next().unwrap_or_default() } else { Steps::default() };
+        for (&mask, &base) in run.iter().zip(&mut bases) {
+            lane[..tiles.len()].fill(Steps::default());
+            for tile in offsets(mask) {
+                let (bars, next) = &mut left[tile];
+                let bar = bars.next().expect("its bit is set");
+                let steps = bar_steps(bar, base);
+                // Two prices can lie further apart than any one from zero.
+                if steps.high < 0 || steps.is_in_billionths && !has_billionths {
+                    return Err(TOO_WIDE);
+                }
+                plain_bytes += plain_length(&steps, bar.lane - std::mem::replace(next, bar.lane + 1));
+                lane[tile] = steps;
             }
-            layout.lane(&mut bits, *mask, &lane, |_, _| {});
+            layout.lane(&mut bits, mask.into(), &lane, |_, _| {});
         }
     }
-    Ok(bits.finish())
+    Ok((bits.finish(), plain_bytes))
+}
+
+/// A bar against its lane's last price and scale, if they serve.
+#[inline(always)]
+fn bar_steps(&Bar { open, high, low, .. }: &Bar, base: Option<(Price, Scale)>) -> Steps {
+    let in_scale = |(close, scale): (Price, Scale)| {
+        let (unit, size) = (Unit::of(scale)[0], scale.price_unit());
+        let counts = [open, high, low].map(|price| unit.count_signed(price.0));
+        let is_exact = |(count, price): (i64, Price)| count.checked_mul(size) == Some(price.0);
+        counts.into_iter().zip([open, high, low]).all(is_exact).then(|| (counts, unit.count_signed(close.0)))
+    };
+    let counts = base.and_then(in_scale);
+    let ([open, high, low], close) = counts.unwrap_or(([open.0, high.0, low.0], 0));
+    let [high, open] = [high, open].map(|count| count.wrapping_sub(low));
+    Steps { is_in_billionths: counts.is_none(), low: low.wrapping_sub(close), high, open }
+}
+
+/// What [`Steps::put`] appends, worked out with no branch.
+#[inline(always)]
+fn plain_length(&Steps { low, high, open, .. }: &Steps, skipped: u32) -> usize {
+    varint_bytes(u64::from(skipped) << 3)
+        + varint_bytes((low << 1 ^ low >> 63).cast_unsigned())
+        + usize::from(high != 0) * varint_bytes(high.cast_unsigned())
+        + usize::from((open != 0) & (open != high)) * varint_bytes(open.cast_unsigned())
+}
+
+#[inline(always)]
+fn varint_bytes(value: u64) -> usize {
+    (value | 1).ilog2() as usize / 7 + 1
 }
