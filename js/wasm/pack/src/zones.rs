@@ -5,7 +5,7 @@ const HEADER_BYTES: usize = 44;
 /// The place in a header of its count of times.
 const COUNT_AT: usize = 32;
 
-#[cfg(feature = "encoder")]
+#[cfg(not(target_family = "wasm"))]
 pub fn to_intervals(module: &mut [u8]) {
     rewrite_times(module, |time, last| time.wrapping_sub(std::mem::replace(last, time)));
 }
