@@ -70,9 +70,15 @@ fn aggregates(store: &Store, question: &Question, windows: &[Range<u64>]) -> Vec
     let groups = Vec::from_iter(lists.iter().flat_map(|list| kinds.iter().map(move |kind| (*list, *kind))));
     let sum = |(list, kind): &(&[&str], Option<&str>)| {
         let mut by_epoch = vec![Tally::EMPTY; index(epochs.end)];
-        let runs = list.iter().flat_map(|symbol| store.runs(symbol, &read));
-        for (epoch, run) in runs.filter(|(_, run)| kind.is_none_or(|kind| kind == run.kind.name())) {
-            by_epoch[index(epoch)] = by_epoch[index(epoch)].plus(&run.tally(question));
+        let mut add = |epoch, tally: &Tally| by_epoch[index(epoch)] = by_epoch[index(epoch)].plus(tally);
+        for symbol in *list {
+            match store.plain_tallies(symbol, question, &read) {
+                Some(tallies) => tallies.iter().for_each(|(epoch, tally)| add(*epoch, tally)),
+                None => store
+                    .runs(symbol, &read)
+                    .filter(|(_, run)| kind.is_none_or(|kind| kind == run.kind.name()))
+                    .for_each(|(epoch, run)| add(epoch, &run.tally(question))),
+            }
         }
         let sums = RangeSums::new(&by_epoch);
         let last = |edge: u64| question.looks_back().then(|| sums.sum(0, index(edge)).last()).flatten();

@@ -104,6 +104,21 @@ mod tests {
     }
 
     #[test]
+    fn a_symbol_that_is_asked_for_often_gives_the_same_results_and_takes_later_trades() {
+        let (oracle, epochs) = (filled(Oracle::new(&FEED)), Vec::from_iter((12..21).map(Epoch)));
+        let queries = ["", " AND side = 'buy'", " AND price > 20", " AND qty > 90", " AND kind = 'other'"]
+            .map(|and| {
+                format!("SELECT count, vwap, open, prev_close FROM trades WHERE symbol = 'A'{and} WINDOW 1s")
+            });
+        let ask = || queries.each_ref().map(|query| oracle.expected(query, &epochs).unwrap());
+        let first = ask();
+        assert!((0..100).all(|_| ask() == first));
+        let trade = Submission { symbol: "A", price: Price(1), qty: Qty(1), side: Side::Buy, reference: "" };
+        oracle.record([(Seq(4001), 2 * UNIT, trade)]);
+        assert_ne!(ask()[0], first[0]);
+    }
+
+    #[test]
     fn it_keeps_only_the_trades_that_are_read_singly() {
         let kept = |query| {
             let oracle = filled(Oracle::for_queries(&FEED, [query]).unwrap());

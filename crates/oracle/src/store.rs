@@ -1,7 +1,8 @@
 //! The raw trades, in runs of one symbol, kind, epoch and side.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use foldhash::{HashMap, HashSet};
 use tickproof_core::{Seq, Side, Submission, TradeKind};
@@ -14,6 +15,9 @@ use super::tally::{Record, Tally};
 /// Runs shorter than this are tallied when needed, as a kept tally would add much to their size.
 const TALLIED_FROM: usize = 16;
 
+/// A symbol's plain tallies are kept once so many questions have asked for them. All symbols' would take gigabytes.
+const KEPT_FROM_READS: u32 = 16;
+
 /// Trades of one symbol, kind, epoch and side, sorted by quantity.
 #[derive(Clone)]
 pub(super) struct Run {
@@ -23,10 +27,19 @@ pub(super) struct Run {
     tally: Option<Box<Tally>>,
 }
 
+/// The tally of each epoch in which a symbol has regular trades. They lie together, where its runs are scattered.
+#[derive(Default)]
+struct Plain {
+    reads: AtomicU32,
+    tallies: OnceLock<Box<[(u64, Tally)]>>,
+}
+
 /// Each symbol's runs with their epochs, in order once [`Store::sort`] has run.
 #[derive(Default)]
 pub(super) struct Store {
     runs: HashMap<String, Vec<(u64, Run)>>,
+    /// Each sorting starts these anew.
+    plain: HashMap<String, Plain>,
     pub unsorted: bool,
     /// In the order in which they took effect.
     pub amendments: Vec<Amendment>,
@@ -63,6 +76,7 @@ impl Store {
 
     pub fn sort(&mut self) {
         self.runs.values_mut().for_each(|runs| runs.sort_unstable_by_key(|(epoch, _)| *epoch));
+        self.plain = self.runs.keys().map(|symbol| (symbol.clone(), Plain::default())).collect();
         self.unsorted = false;
     }
 
@@ -102,11 +116,38 @@ impl Store {
 
     /// The runs of one of [`Self::symbols`] in `epochs`, each with its epoch.
     pub fn runs(&self, symbol: &str, epochs: &Range<u64>) -> impl Iterator<Item = (u64, &Run)> {
-        let runs = &self.runs[symbol];
-        let [start, end] =
-            [epochs.start, epochs.end].map(|edge| runs.partition_point(|(epoch, _)| *epoch < edge));
-        runs[start..end].iter().map(|(epoch, run)| (*epoch, run))
+        let runs = within(&self.runs[symbol], epochs);
+        // They were made epoch by epoch, and lie far apart. In a loop this short the cache misses overlap.
+        std::hint::black_box(runs.iter().fold(0, |sum, (_, run)| sum ^ run.touch()));
+        runs.iter().map(|(epoch, run)| (*epoch, run))
     }
+
+    /// What the tallies of those runs add up to in each epoch, if the question names the symbol and has no other
+    /// condition, and if many have done so.
+    pub fn plain_tallies(
+        &self,
+        symbol: &str,
+        question: &Question,
+        epochs: &Range<u64>,
+    ) -> Option<&[(u64, Tally)]> {
+        let Question { sides, price, qty, kind_lists, by_kind, .. } = question;
+        let is_plain =
+            sides.is_empty() && price.is_empty() && qty.is_empty() && kind_lists.is_empty() && !by_kind;
+        let Plain { reads, tallies } =
+            self.plain.get(symbol).filter(|_| is_plain && !question.symbol_lists.is_empty())?;
+        let sum = |runs: &[(u64, Run)]| {
+            (runs[0].0, runs.iter().fold(Tally::EMPTY, |sum, (_, run)| sum.plus(&run.tally(question))))
+        };
+        let all = || self.runs[symbol].chunk_by(|one, other| one.0 == other.0).map(sum).collect();
+        let is_kept = tallies.get().is_some() || reads.fetch_add(1, Ordering::Relaxed) >= KEPT_FROM_READS;
+        is_kept.then(|| within(tallies.get_or_init(all), epochs))
+    }
+}
+
+fn within<'a, T>(items: &'a [(u64, T)], epochs: &Range<u64>) -> &'a [(u64, T)] {
+    let [start, end] =
+        [epochs.start, epochs.end].map(|edge| items.partition_point(|(epoch, _)| *epoch < edge));
+    &items[start..end]
 }
 
 impl Run {
@@ -114,6 +155,15 @@ impl Run {
         records.sort_unstable_by_key(|record| record.qty);
         let tally = (records.len() >= TALLIED_FROM).then(|| Box::new(Tally::of(&records)));
         Self { kind, side, records: records.as_slice().into(), tally }
+    }
+
+    /// Reads both ends of what tallying it reads.
+    fn touch(&self) -> u64 {
+        match (&self.tally, &self.records[..]) {
+            (Some(tally), _) => tally.count ^ tally.low as u64,
+            (None, [first, .., last] | [first @ last]) => first.mark.seq ^ last.qty,
+            (None, []) => 0,
+        }
     }
 
     /// The trades that pass the conditions on kind, side, price and quantity.
