@@ -25,7 +25,7 @@ use super::vendor::Vendor;
 use crate::bench::agenda::Ask;
 use crate::bench::judge::HELD_NS;
 use crate::bench::run::{Clock, Run, SECOND};
-use crate::workload::Transport;
+use crate::workload::{Target, Transport};
 use tickproof_forest::fetch::{fetch_all, fetch_end};
 
 /// How long after the run a subscriber waits for the results that it is owed.
@@ -38,6 +38,8 @@ const LEAST_STAY_NS: u64 = 2 * SECOND;
 const OVERSTAY_NS: u64 = 10 * SECOND;
 /// The queries of one subscriber whose records are fetched ahead. A few are usually due together.
 const FETCHED_TRACKS: usize = 4;
+/// Room in a query's record for the results that come just before and after its time.
+const SPARE_RESULTS: usize = 16;
 /// Complaints kept for each subscriber: enough to show why it was not served.
 const MAX_COMPLAINTS: usize = 4;
 
@@ -103,6 +105,7 @@ pub struct Guest {
     /// Spent since the last result.
     bytes: u64,
     verify_ns: u64,
+    last_bare_bytes: u64,
     /// Whether something has come in this turn.
     is_prompted: bool,
 }
@@ -128,6 +131,7 @@ impl Guest {
             vendors: Vec::new(),
             bytes: 0,
             verify_ns: 0,
+            last_bare_bytes: 0,
             is_prompted: false,
         }
     }
@@ -139,7 +143,7 @@ impl Guest {
     }
 
     pub fn tier(&self) -> Tier {
-        Tier::of(self.is_live(), self.bytes)
+        Tier::of(self.is_live(), self.bytes, self.last_bare_bytes)
     }
 
     /// Whether every query that it joined with has had its first result.
@@ -224,7 +228,11 @@ impl Guest {
             self.changes.extend(stride.map(|_| (id, LastChange::default())));
             self.passing.extend((until_ns < self.visit.until_ns).then_some(self.visit.tracks.len()));
             self.unanswered += usize::from(now_ns == self.visit.joined_ns);
+            // Records that grew by doubling would all be copied, and take new memory, in the same few seconds.
+            let results = (until_ns.saturating_sub(now_ns) / (step * feed.epoch_ns)) as usize + SPARE_RESULTS;
             self.visit.tracks.push(Track {
+                seen: Vec::with_capacity(results),
+                arrivals: Vec::with_capacity(results),
                 query: text,
                 step,
                 stride,
@@ -376,6 +384,7 @@ impl Guest {
                 let track = &mut self.visit.tracks[query.0 as usize];
                 self.unanswered -= usize::from(awaits_first(self.visit.joined_ns, track));
                 let (seen, bare_bytes) = turn.summaries.of(&answer);
+                self.last_bare_bytes = bare_bytes;
                 track.seen.push(seen);
                 track.arrivals.push(Arrival {
                     wait_us: narrow(now_ns.saturating_sub(answer.end_ns()) / 1000),
@@ -458,9 +467,14 @@ fn is_paid(visit: &Visit, track: &Track, run: &Run, now_ns: u64) -> bool {
 }
 
 /// Whether a query is late after a fault, and so is kept a little longer. Were it to end now, the judge could not tell
-/// whether it would have caught up, as it can for those that stay.
+/// whether it would have caught up, as it can for those that stay. One whose time was up while its line was down has
+/// as long from the line's return.
 fn is_catching_up(track: &Track, run: &Run, now_ns: u64) -> bool {
-    now_ns < run.span().end.min(track.until_ns + OVERSTAY_NS)
+    let on_lines = run.workload.fault.iter().filter(|fault| fault.target == Target::Subscribers);
+    let begun = on_lines.filter(|fault| run.at(fault.at) <= track.until_ns);
+    let free_ns =
+        begun.filter_map(|fault| Some(run.at(fault.at + fault.lasts?))).fold(track.until_ns, u64::max);
+    now_ns < run.span().end.min(free_ns + OVERSTAY_NS)
         && track.arrivals.last().is_some_and(|last| u64::from(last.wait_us) * 1000 > HELD_NS)
         && run.workload.fault.iter().any(|fault| run.at(fault.at) <= now_ns)
 }
@@ -474,7 +488,8 @@ mod tests {
     fn after_a_fault_a_late_query_stays_until_it_is_on_time_or_for_ten_seconds() {
         let workload = "duration = '1m'
             subscribers = [{ share = 1, query = 'SELECT count FROM trades WINDOW 1s' }]
-            fault = [{ at = '10s', do = 'kill', target = 'leader' }]";
+            fault = [{ at = '10s', do = 'kill', target = 'leader' },
+                { at = '30s', do = 'cut', target = 'subscribers', lasts = '15s' }]";
         let ends = |until_s: u64, wait_ms: u32, now_s: u64| {
             let track = Track {
                 step: 1,
@@ -487,6 +502,7 @@ mod tests {
         };
         assert!(!ends(20, 900, 21) && !ends(20, 900, 29));
         assert!(ends(20, 100, 21) && ends(20, 900, 30));
+        assert!(!ends(31, 900, 54) && ends(31, 100, 46) && ends(31, 900, 55), "they count from a cut's end");
         assert!(ends(5, 900, 6), "no fault has come yet");
         assert!(ends(60, 900, 61), "the run is over");
     }
