@@ -239,7 +239,6 @@ impl Guest {
                 asked_ns: now_ns,
                 aligning_ns: is_aligned.then_some(0),
                 until_ns,
-                ..Track::default()
             });
         }
         Ok(())
