@@ -17,7 +17,7 @@ from pathlib import Path
 from typing import Any, Generic, TypeVar
 
 from ._bell import Bell
-from ._native import Session, Witness, after_fork, before_fork
+from ._native import Session, Witness, after_fork, before_fork, query_over
 from ._notices import (
     CaughtUp,
     Ended,
@@ -311,7 +311,9 @@ class Subscription(_Stream[Result]):
 
         Raises:
             TimeoutError: It did not come within `timeout` seconds.
+            QueryError: The query has `LAST n BARS`.
         """
+        query_over(self._queries[0], None, None, True)
         if self._newest is None:
             self._newest = self._open_twin()
         deadline = time.monotonic() + (math.inf if timeout is None else timeout)

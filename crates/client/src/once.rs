@@ -48,8 +48,9 @@ impl Client {
         text: &str,
         mut other: impl FnMut(Event),
     ) -> Result<Vec<Reply>, NoReply> {
-        let (end_ns, mut replies) =
-            (text.parse::<Query>()?.interval.map_or(0, |it| it.end), Vec::<Reply>::new());
+        let query = text.parse::<Query>()?;
+        query.check_single()?;
+        let (end_ns, mut replies) = (query.interval.map_or(0, |it| it.end), Vec::<Reply>::new());
         let asked = Asked {
             query: self.start(text, if end_ns > 0 { Start::Now } else { Start::Newest })?,
             client: self,

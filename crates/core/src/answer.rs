@@ -10,8 +10,8 @@ use crate::number::DECIMALS;
 use crate::proof::stats::{Mark, Stats, Sums};
 use crate::query::Projection;
 use crate::{
-    Amended, Column, Decimal, Epoch, Event, HistoryMark, Price, QueryId, Restated, Rewrite, Sources, Symbol,
-    Trade,
+    Amended, Column, Decimal, Epoch, Event, Feed, HistoryMark, Price, QueryId, Restated, Rewrite, Sources,
+    Symbol, Trade,
 };
 
 /// One row, as lanes give it.
@@ -82,9 +82,9 @@ pub struct Answer {
     end_ns: u64,
     is_since: bool,
     names_kinds: bool,
-    content: Content,
+    pub(crate) content: Content,
     mark: HistoryMark,
-    rewrite: Option<Rewrite>,
+    pub(crate) rewrite: Option<Rewrite>,
     pub(crate) skipped: Option<Epoch>,
     pub(crate) sources: Option<Sources>,
     pub(crate) lags_ms: [Option<u32>; 2],
@@ -123,6 +123,12 @@ impl Answer {
             sources: None,
             lags_ms: [None; 2],
         }
+    }
+
+    /// Makes a part of a fixed interval the result that `SINCE` gives at its end, for a query that has come as far as `mark`.
+    pub(crate) fn become_bar(&mut self, feed: &Feed, mark: HistoryMark) {
+        (self.start_ns, self.is_since) = (self.start_ns.max(feed.genesis_ns), true);
+        (self.mark, self.rewrite, self.lags_ms) = (mark, None, [None; 2]);
     }
 
     /// The last epoch of its window.
@@ -295,6 +301,12 @@ impl Rows {
 
     pub(crate) fn telling(self, restated: Vec<Restated>) -> Self {
         Self { restated, ..self }
+    }
+
+    pub(crate) fn tell_also(&mut self, restated: &[Restated]) {
+        self.restated.extend_from_slice(restated);
+        self.restated.sort_unstable();
+        self.restated.dedup();
     }
 
     /// Where the amendments that took effect in the result's last step have changed its symbols' trades, sorted.

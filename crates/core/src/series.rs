@@ -138,6 +138,11 @@ impl Series {
         self.subscription.as_mut()?.skip(from, to, dropped)
     }
 
+    /// Has a tape that holds nothing start its first window at the edge `from`. Any is safe.
+    pub fn aim_tape(&mut self, from: Epoch) {
+        self.subscription.iter_mut().for_each(|subscription| subscription.aim_tape(from));
+    }
+
     /// The epoch of the result that follows the one for `epoch`, unless that was the last.
     pub fn after(&self, epoch: Epoch) -> Option<Epoch> {
         match self.irregular.as_deref() {
@@ -155,7 +160,7 @@ impl Series {
     ) -> Result<(Vec<Answer>, Vec<Symbol>), Rejection> {
         let subscription =
             self.subscription.as_mut().ok_or(Rejection::Shape("it has had its last result"))?;
-        let mut due = Some(subscription.due());
+        let (mut due, before) = (Some(subscription.due()), subscription.mark());
         let mut answers =
             subscription.accept(keyring, anchor, update).map_err(|rejection| match rejection {
                 Rejection::Malformed(_) | Rejection::Shape(_) | Rejection::WrongRoot if self.is_ambiguous => {
@@ -169,6 +174,7 @@ impl Series {
             })?;
         self.is_ambiguous &= answers.is_empty();
         let never_traded = subscription.take_never_traded();
+        subscription.cut_tape(&mut answers, before);
         subscription.avoid_long_renewal(anchor.lanes().unwrap_or(0));
         if let Some(timetable) = self.irregular.as_deref() {
             let is_due = |answer: &&Answer| {

@@ -114,9 +114,9 @@ impl Hub {
             // New readers of a step with no `ALIGNED` keep to the oldest rhythm, so that the others die out.
             let own = log.last.map_or(subscription.start, |(last, _)| Place::After(last));
             let starts_too_early = matches!((place, own), (Place::Newest, Place::At(first)) if !asker.takes(topic, &ages, first));
-            // Only a subscription of its own can tell a reader what it skips.
-            let skips =
-                log.last.is_some() && topic.due(place).is_some_and(|due| topic.has_outdated(due, &log.ages));
+            // Only a subscription of its own can tell a reader what it skips, or give it finished bars.
+            let is_outdated = |due| topic.has_outdated(due, &log.ages);
+            let skips = log.last.is_some() && topic.due(place).map_or(topic.query.has_bars(), is_outdated);
             if starts_too_early || skips || start != place && !topic.is_in_step(start, own) {
                 continue;
             } else if let Some(position) = log.position_of(place, era) {
@@ -133,7 +133,7 @@ impl Hub {
                 }
             }
         }
-        let replay = (place != Place::Newest).then(|| self.replays.take(from)).transpose()?;
+        let replay = topic.starts_in_past(place).then(|| self.replays.take(from)).transpose()?;
         let beside_host = || host?.seat.lock().as_ref().filter(|seat| Arc::strong_count(seat) == 1).cloned();
         let seat =
             self.seat_among(&mut topics, from).map(Arc::new).or_else(|full| beside_host().ok_or(full))?;

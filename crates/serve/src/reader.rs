@@ -73,7 +73,7 @@ impl Reader {
             waiting: [opening(place).into()].into(),
             told: Told::Nothing,
             youngest: Duration::MAX,
-            is_behind: place != Place::Newest && topic.timetable.count() != Some(1),
+            is_behind: topic.starts_in_past(place) && topic.timetable.count() != Some(1),
             told_behind: None,
             quiet_beats: 0,
             hub,

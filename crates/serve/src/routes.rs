@@ -11,7 +11,7 @@ use http_body_util::{BodyExt, Full};
 use hyper::header::{self, HeaderName, HeaderValue};
 use hyper::http::request::Parts;
 use hyper::{Method, StatusCode};
-use tickproof_client::{query_over, start_of};
+use tickproof_client::{Query, query_over, start_of};
 use tickproof_ops::Pages;
 use tickproof_session::harmless;
 
@@ -87,7 +87,8 @@ impl Routes {
     async fn query(&self, request: &Parts, from: IpAddr) -> Result<Response, Failure> {
         let parameters =
             Parameters::parse(request.uri.query(), &["q", "format", "start", "end", "incomplete"])?;
-        let topic = self.topic(&parameters)?;
+        let query = query_over(parameters.query()?, parameters.get("start"), parameters.get("end"));
+        let topic = self.topic(query.map_err(Failure::bad)?)?;
         let format = Format::parse(parameters.get("format"), &topic)?;
         let accepts_incomplete = match parameters.get("incomplete") {
             None | Some("refuse") => false,
@@ -100,7 +101,7 @@ impl Routes {
 
     async fn watch(&self, request: &Parts, claim: &Claim, from: IpAddr) -> Result<Response, Failure> {
         let parameters = Parameters::parse(request.uri.query(), &["q", "from", "after"])?;
-        let topic = self.topic(&parameters)?;
+        let topic = self.topic(parameters.query()?.parse().map_err(Failure::bad)?)?;
         // That status tells a browser not to connect again.
         let Some(place) = self.place(request, &parameters, &topic)? else { return Ok(empty()) };
         if matches!(place, Place::After(_)) && topic.due(place).is_none() {
@@ -118,9 +119,8 @@ impl Routes {
         Ok(with(Response::new(Stream::body(reader, request.version, claim.clone()).boxed_unsync()), headers))
     }
 
-    fn topic(&self, parameters: &Parameters<'_>) -> Result<Arc<Topic>, Failure> {
-        let query = query_over(parameters.query()?, parameters.get("start"), parameters.get("end"));
-        Topic::new(&self.hub.feed, query.map_err(Failure::bad)?).map(Arc::new).map_err(Failure::bad)
+    fn topic(&self, query: Query) -> Result<Arc<Topic>, Failure> {
+        Topic::new(&self.hub.feed, query).map(Arc::new).map_err(Failure::bad)
     }
 
     /// `None` if no result is left for a new reader. The header wins, since a browser repeats the URL when it connects again.

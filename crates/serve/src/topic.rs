@@ -59,10 +59,15 @@ impl Topic {
         }
     }
 
-    /// Whether it has `LATEST ONLY`, and a reader should get a later result in place of that for `epoch`.
+    /// Whether a reader at `place` has results to catch up on.
+    pub fn starts_in_past(&self, place: Place) -> bool {
+        place != Place::Newest || self.query.has_bars()
+    }
+
+    /// Whether it may skip, and a reader should get a later result in place of that for `epoch`.
     pub fn has_outdated(&self, epoch: Epoch, ages: &Ages) -> bool {
         let patience = (self.timetable.step() * self.epoch_ns).max(SKIP_AFTER.cast_unsigned());
-        self.query.latest_only && ages.of(epoch).is_none_or(|age| age > Duration::from_nanos(patience))
+        self.query.may_skip() && ages.of(epoch).is_none_or(|age| age > Duration::from_nanos(patience))
     }
 
     /// Whether two places are known to lie whole steps apart.

@@ -5,6 +5,7 @@ use std::time::Duration;
 use std::{fmt, io};
 
 use serde::{Deserialize, Serialize};
+use tickproof_core::query::Last;
 use tickproof_core::{
     Amended, Answer, Content, Digest, Epoch, Feed, HistoryMark, Query, QueryError, Start, Timeline,
     Timetable, Trade,
@@ -342,8 +343,9 @@ impl Cursor {
         self.queries.get(&query).is_some_and(is_past)
     }
 
-    /// Fails if a new query that starts as `wanted` would leave out parts of its interval. Its recording would prove none.
+    /// Fails if a query cannot be recorded. One that starts as `wanted` may leave out parts of its interval, and so prove none.
     pub fn check_recordable(&self, wanted: Start) -> Result<(), CursorError> {
+        self.queries.values().try_for_each(|entry| entry.text.parse::<Query>()?.check_recordable())?;
         let skips_parts = |Entry { timetable, .. }: &&Entry| {
             let first = timetable.start(wanted).epoch().and_then(|epoch| timetable.first_from(epoch));
             timetable.count() > Some(1) && first != timetable.first_from(Epoch(0))
@@ -356,7 +358,8 @@ impl Cursor {
 
     /// Whether a query's next result may lie past its place.
     pub fn skips_results(&self, query: usize) -> bool {
-        self.is_on_change(query) || self.queries.get(&query).is_some_and(|entry| entry.meaning.latest_only)
+        let may_skip = |it: &Meaning| it.latest_only || matches!(it.last, Some(Last::Bars(_)));
+        self.is_on_change(query) || self.queries.get(&query).is_some_and(|entry| may_skip(&entry.meaning))
     }
 
     /// Whether a query has `ON CHANGE`.
@@ -498,6 +501,8 @@ impl Cursor {
             return None;
         };
         let goes_on = change.reset && answer.follows_rewrite().is_none() && answer.follows_skip().is_none();
+        // An amendment may have moved an older trade onto a tape.
+        let goes_on = goes_on && (entry.meaning.last.is_none() || change.amended.is_empty());
         // The results that `ON CHANGE` has held back since had the same trades as the last.
         let is_next = |next| next == answer.epoch() || entry.meaning.plan.on_change && next < answer.epoch();
         let size = entry.place.size.or(entry.place.has_passed_result().then_some(0));

@@ -19,14 +19,14 @@ pub enum IntervalError {
 }
 
 /// The query `text` over the trades from `start` until `end`, which are RFC 3339 times or Unix nanoseconds.
-/// Without those it is `text` itself.
+/// Without those it is `text` itself, which is asked once.
 pub fn query_over(text: &str, start: Option<&str>, end: Option<&str>) -> Result<Query, IntervalError> {
     let time = |name, text: &str| {
         text.parse().and_then(First::time_ns).map_err(|error| IntervalError::Time(name, error))
     };
     match (start, end) {
         (Some(start), Some(end)) => Ok(Query::over(text, time("start", start)?, time("end", end)?)?),
-        (None, None) => Ok(text.parse()?),
+        (None, None) => Ok(text.parse().and_then(|query: Query| query.check_single().map(|()| query))?),
         _ => Err(IntervalError::OneEnd),
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use tickproof_core::proof::plan::Plan;
-use tickproof_core::query::Projection;
+use tickproof_core::query::{Last, Projection};
 use tickproof_core::{Epoch, Feed, Query, QueryError, Timetable};
 
 use crate::zone;
@@ -14,6 +14,7 @@ use crate::zone;
 pub(crate) struct Meaning {
     pub plan: Plan,
     pub latest_only: bool,
+    pub last: Option<Last>,
     columns: BTreeSet<&'static str>,
     projection: Option<Projection>,
     beats: Vec<(Option<Epoch>, Epoch)>,
@@ -27,6 +28,7 @@ impl Meaning {
             // The beats tell whether the clocks do move a result.
             plan: Plan::new(feed, query)?.with_steady_clocks(),
             latest_only: query.latest_only,
+            last: query.last,
             columns: query.columns.iter().map(|column| column.name()).collect(),
             projection: query.projection.as_deref().map(Projection::sorted),
             beats: zone::beats(feed, query, timetable.days().as_ref().unwrap_or(timetable)),

@@ -56,6 +56,7 @@ impl Replays {
             self.rewrites.add(id, Followed { stage: Stage::Answered, ..followed });
             return Ok(id);
         }
+        let first = first.or(query.has_bars().then_some(Some(Epoch(0))));
         let (has_more, on_change) = (timetable.count() != Some(1), query.on_change);
         let id = subscriber.subscribe(query, start, now)?;
         self.rewrites.add(id, followed);

@@ -27,6 +27,9 @@ pub const MAX_NAMED_LANES: usize = MAX_QUERY_BYTES / 4;
 /// The most parts of a fixed interval, whose results are all held at once. A day has fewer seconds.
 pub const MAX_PARTS: u64 = 100_000;
 
+/// The most trades on a tape, and the most bars. All are held at once.
+pub const MAX_LAST: u32 = 10_000;
+
 /// Its first result has a row for each symbol that has traded in the last day.
 pub const SYMBOLS: &str = "SELECT symbol, count FROM trades GROUP BY symbol WINDOW 1d EVERY 1d";
 
@@ -76,6 +79,8 @@ pub struct Query {
     pub on_change: bool,
     /// Whether it has `LATEST ONLY`.
     pub latest_only: bool,
+    /// The `LAST`.
+    pub last: Option<Last>,
     /// The `DURING`, in nanoseconds since 1970.
     pub interval: Option<Range<u64>>,
     /// Whether it is from an old recording, whose proofs have [another shape](crate::proof::plan::Plan::new). No relay serves that.
@@ -84,7 +89,60 @@ pub struct Query {
     pub zone_rules: Option<crate::recording::ZoneRules>,
 }
 
+/// What `LAST` counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Last {
+    /// Each result has only so many of its window's newest trades.
+    Trades(u32),
+    /// Results start with the finished bars among so many periods, of which the newest is forming.
+    Bars(u32),
+}
+
 impl Query {
+    /// Whether it has `LAST n BARS`.
+    pub fn has_bars(&self) -> bool {
+        matches!(self.last, Some(Last::Bars(_)))
+    }
+
+    /// Whether it passes over some results after a gap.
+    pub fn may_skip(&self) -> bool {
+        self.latest_only || self.has_bars()
+    }
+
+    /// Fails if a recording cannot prove its results.
+    pub fn check_recordable(&self) -> Result<(), QueryError> {
+        self.refuse_bars(
+            "a recording cannot hold LAST n BARS; record the finished bars with DURING and EVERY",
+        )
+    }
+
+    /// Fails if it is only for subscriptions.
+    pub fn check_single(&self) -> Result<(), QueryError> {
+        self.refuse_bars(
+            "LAST n BARS goes on for ever; subscribe to it, or ask for bars with DURING and EVERY",
+        )
+    }
+
+    fn refuse_bars(&self, message: &str) -> Result<(), QueryError> {
+        if self.has_bars() { Err(QueryError::new(&self.text, &self.window.place, message)) } else { Ok(()) }
+    }
+
+    /// The same query with another `timing`, which must be valid, in the place of its `WINDOW` or `SINCE` and all that follows.
+    pub(crate) fn retimed(&self, timing: &str) -> Self {
+        self.rewritten("", 0, timing)
+    }
+
+    /// The same for the number of trades that a `SELECT *` lists.
+    pub(crate) fn counted(&self, timing: &str) -> Self {
+        self.rewritten("SELECT count ", lex::find(&self.text, "FROM"), timing)
+    }
+
+    fn rewritten(&self, start: &str, from: usize, timing: &str) -> Self {
+        let until = lex::find(&self.text, if self.since { "SINCE" } else { "WINDOW" });
+        let text = format!("{start}{} {timing}", self.text[from..until].trim_end());
+        text.parse().expect("the parser has left room for any timing")
+    }
+
     /// What a relay is sent.
     pub fn sent_text(&self) -> &str {
         self.base.as_ref().unwrap_or(&self.text)
@@ -148,6 +206,12 @@ impl Query {
         };
         if self.has_parts() { Err(refusal()) } else { Ok(()) }
     }
+}
+
+/// As a query has it.
+pub(crate) fn duration_text(duration_ns: u64) -> String {
+    let text = format!("{}.{:09}", duration_ns / 1_000_000_000, duration_ns % 1_000_000_000);
+    format!("{}s", text.trim_end_matches('0').trim_end_matches('.'))
 }
 
 pub(crate) fn timestamp(time_ns: u64) -> Timestamp {

@@ -175,7 +175,8 @@ impl<'a> Parser<'a> {
         if let Some((_, place)) = self.as_of.clone().filter(|_| !is_amended) {
             return Err(self.error(place, "AS OF needs FROM amended_trades, since trades never change"));
         }
-        let Ending { on_change, latest_only, sent_until } = ending;
+        ending.check(self.text, lists_trades, since && anchor.is_none())?;
+        let Ending { on_change, latest_only, last, sent_until } = ending;
         let sent = sent_until.map(|until| {
             format!("{}{}", self.text[..until].trim_end(), if on_change { " ON CHANGE" } else { "" })
         });
@@ -206,6 +207,7 @@ impl<'a> Parser<'a> {
             interval,
             on_change,
             latest_only,
+            last: last.map(|(last, _)| last),
             has_old_shape: false,
             zone_rules: None,
         })

@@ -6,7 +6,7 @@ use super::Verifier;
 use super::clock::Nanos;
 use super::event::Event;
 use crate::evidence::{Anchor, Claim, Update};
-use crate::{Answer, Cursor, Epoch, Format, QueryId, Rejection, Symbol, TimeProof};
+use crate::{Answer, Cursor, Epoch, Format, QueryId, Rejection, Subscription, Symbol, TimeProof};
 
 /// What came of a claim that was not found to be false.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -127,6 +127,7 @@ impl Verifier {
             // It ended the first window of a running start. No rewrite can undo what the application never had.
             series.subscription_mut().into_iter().for_each(|it| it.follow_mark(unseen.mark().back_at(None)));
         }
+        let is_short = series.subscription().is_some_and(Subscription::needs_aim);
         let under_head = series.subscription_mut().zip(anchor.lanes());
         let has_left_board = under_head.is_some_and(|(it, lanes)| it.leave_needless_board(lanes));
         if let Some(recorder) = self.recorder.as_mut().filter(|_| !query.is_check()) {
@@ -137,7 +138,11 @@ impl Verifier {
         // They may have traded since an old head.
         let symbols = if matches!(anchor, Anchor::Vouched(_)) { Vec::new() } else { symbols };
         let mut told = Some((query, answers, symbols));
-        if let Some((_, answers, symbols)) = told.take_if(|_| query.is_part()) {
+        if let Some(owner) = self.owner_of(query) {
+            told.take()
+                .into_iter()
+                .for_each(|(_, answers, _)| self.take_help((owner, query), answers, anchor.epoch(), now));
+        } else if let Some((_, answers, symbols)) = told.take_if(|_| query.is_part()) {
             told = self
                 .take_part(query, answers, symbols)
                 .map(|(whole, first, symbols)| (whole, vec![first], symbols));
@@ -147,6 +152,9 @@ impl Verifier {
         let moved = told.map(|(query, answers, symbols)| self.tell(query, answers, symbols, relay, now));
         if has_left_board {
             self.note_restart(query, None);
+        }
+        if is_short {
+            self.begin_errand(query, anchor.epoch(), now);
         }
         self.saw_signed(anchor.epoch(), now);
         self.queries.set_timer(moved.unwrap_or(query), &self.clock, now);
@@ -168,13 +176,14 @@ impl Verifier {
         if self.standing_until().is_none() {
             self.tell_standing(query, now);
         }
+        let answers = if self.has_latest { self.with_bars(query, answers, now) } else { answers };
         let slot = self.queries.get_mut(query).expect("it had progress");
         answers.first().inspect(|first| slot.note_arrival(self.clock.age(first.epoch(), now), now));
         self.queue.push_results(answers.into_iter().map(|answer| {
             let bytes = std::mem::take(&mut slot.bytes);
             Event::Result { query, answer, fresh: false, relay: relay.clone(), bytes }
         }));
-        if slot.progress().is_none() {
+        if slot.place().is_none() {
             self.queries.take(query);
         }
         query

@@ -2,8 +2,10 @@
 
 mod accept;
 mod anew;
+mod bars;
 mod clock;
 mod edits;
+mod errands;
 mod event;
 mod histories;
 mod lapses;
@@ -14,6 +16,7 @@ mod replay;
 mod skips;
 mod starts;
 mod stopwatch;
+mod tapes;
 
 use std::sync::Arc;
 
@@ -51,7 +54,7 @@ pub struct Verifier {
     recorder: Option<Box<Recorder>>,
     restarts: u32,
     confirms: bool,
-    /// Whether any query has had `LATEST ONLY`.
+    /// Whether any query has been one that [may skip](Query::may_skip).
     has_latest: bool,
     /// Where the exchange has last been seen to resume. An earlier signature may be of a lost history.
     resumed: Epoch,
@@ -93,7 +96,9 @@ impl Verifier {
 
     /// Ends a query, and drops its events that have not been taken.
     pub fn unsubscribe(&mut self, query: QueryId) {
-        let series = self.queries.take(query).and_then(|slot| slot.series);
+        let (series, errand) =
+            self.queries.take(query).map_or((None, None), |slot| (slot.series, slot.errand));
+        self.drop_errand(errand);
         self.keep_ended(query, series);
         self.note_removal(query);
         self.queue.forget(query);
@@ -101,7 +106,12 @@ impl Verifier {
 
     /// Ends a query that no relay will serve. [`Event::Ended`] follows its last result.
     pub fn end(&mut self, query: QueryId, mut reason: String) {
-        if self.queries.take(query).is_some() {
+        let query = match self.owner_of(query) {
+            Some(owner) if self.goes_on_without(owner, query) => return,
+            owner => owner.unwrap_or(query),
+        };
+        if let Some(slot) = self.queries.take(query) {
+            self.drop_errand(slot.errand);
             self.note_removal(query);
             // Only a `QueryError` has such a line, and this release has found no mistake in the query.
             if reason.contains("\n  ") {
@@ -117,7 +127,10 @@ impl Verifier {
     /// # Panics
     ///
     /// If the event is one that only the verifier makes.
-    pub fn notify(&mut self, event: Event) {
+    pub fn notify(&mut self, mut event: Event) {
+        if let Event::Refused { query: Some(query), .. } = &mut event {
+            *query = self.owner_of(*query).unwrap_or(*query);
+        }
         match event {
             Event::Rejected { .. }
             | Event::Refused { .. }
@@ -172,6 +185,7 @@ impl Verifier {
             if self.has_latest
                 && let Some((query, epoch)) = self.queue.first_result()
                 && self.outdated_at(query, epoch) <= now
+                && !self.ends_bar(query, epoch)
             {
                 self.fall_behind(query, now);
                 continue;

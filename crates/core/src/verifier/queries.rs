@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use super::clock::{Clock, FRESH_FOR, NEVER, Nanos, SECOND};
+use super::errands::Errand;
 use super::replay::Replay;
 use super::skips::{Latest, Shelved};
 use crate::series::Series;
@@ -29,7 +30,7 @@ impl QueryId {
         self.0 >= APPLICATION_IDS
     }
 
-    /// Whether it is a [part](super::edits) of another. No event names those.
+    /// Whether it is a [part](super::edits) of another, or runs an [errand](super::errands) for one. No event names those.
     pub(super) fn is_part(self) -> bool {
         self.0 >= FIRST_PART
     }
@@ -66,6 +67,7 @@ pub(super) struct Slot {
     pub series: Option<Series>,
     pub shelved: Option<Box<Shelved>>,
     pub is_paused: bool,
+    pub errand: Option<Box<Errand>>,
     pub latest: Option<Box<Latest>>,
     pub step: u64,
     /// Unless it starts at the present, or the application has taken a fresh result.
@@ -145,7 +147,12 @@ impl Slot {
     /// older one, and so choose a start as far in the past as it liked.
     pub fn awaits(&self, made: Nanos) -> bool {
         let since = self.shelved.as_ref().map_or(self.added_at, |shelved| shelved.since);
-        self.series.is_none() && !self.is_paused && since - made <= FRESH_FOR
+        self.series.is_none() && !self.is_paused && self.errand.is_none() && since - made <= FRESH_FOR
+    }
+
+    /// The hidden queries that run its errand.
+    pub fn helpers(&self) -> &[QueryId] {
+        self.errand.as_ref().map_or(&[], |errand| &errand.helpers)
     }
 
     /// Has it [await](Self::awaits) only the nonces from about `now` on.
@@ -191,11 +198,12 @@ impl Queries {
         self.slots.insert(
             id,
             Box::new(Slot {
-                latest: query.latest_only.then(Box::default),
+                latest: query.may_skip().then(Box::default),
                 query,
                 series: None,
                 shelved: None,
                 is_paused: false,
+                errand: None,
                 step,
                 replay: replay.map(Box::new),
                 first: Epoch(0),

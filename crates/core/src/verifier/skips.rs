@@ -1,6 +1,6 @@
 //! Takes a query off the line, for a pause or because it has fallen behind, and puts it back once signed time shows the present.
 //!
-//! Only a query with `LATEST ONLY` goes back anywhere but at its place. No message asks for that, and a relay sees just a
+//! Only a query that [may skip](crate::Query::may_skip) goes back anywhere but at its place. No message asks for that, and a relay sees just a
 //! first window. So no relay can make another query skip, and the result after a skip is judged as any other is.
 
 use super::clock::{FRESH_FOR, NEVER, Nanos, SECOND};
@@ -24,7 +24,7 @@ pub(super) struct Shelved {
     pub since: Nanos,
 }
 
-/// What is kept of a query with `LATEST ONLY`.
+/// What is kept of a query that [may skip](crate::Query::may_skip).
 #[derive(Debug, Default)]
 pub(super) struct Latest {
     /// The epoch of the first result that the application has not had, and the mark of the last that it has.
@@ -43,6 +43,18 @@ pub(super) struct Latest {
 impl Latest {
     pub fn start(&mut self, first: Epoch, mark: Option<HistoryMark>, now: Nanos) {
         (self.next, self.taken, self.started_at) = (first, mark, now);
+    }
+
+    pub fn has_had_one(&self) -> bool {
+        self.taken.is_some()
+    }
+
+    pub fn note_asked(&mut self, now: Nanos) {
+        (self.started_at, self.took) = (now, None);
+    }
+
+    pub fn note_dropped(&mut self, rewrite: Option<Rewrite>) {
+        self.dropped = Some(self.dropped.flatten().into_iter().chain(rewrite).min());
     }
 
     pub fn note_arrival(&mut self, now: Nanos) {
@@ -120,6 +132,13 @@ impl Verifier {
         end.map_or(0, |end| end + patience).max(started_at + SKIP_AFTER)
     }
 
+    /// Whether a query's result for `epoch` is a finished bar, which no later result replaces.
+    pub(super) fn ends_bar(&self, query: QueryId, epoch: Epoch) -> bool {
+        let end_ns = u128::from(self.keyring.feed().end_ns(epoch));
+        self.query(query)
+            .is_some_and(|it| it.has_bars() && end_ns.is_multiple_of(it.window.duration.as_nanos()))
+    }
+
     /// Drops the results that wait for the application, and has the query wait for the present.
     pub(super) fn fall_behind(&mut self, query: QueryId, now: Nanos) {
         self.drop_results(query);
@@ -132,17 +151,18 @@ impl Verifier {
     fn drop_results(&mut self, query: QueryId) {
         let dropped = self.queue.drop_results(query);
         if let Some(latest) = self.queries.get_mut(query).and_then(|slot| slot.latest.as_mut()) {
-            for rewrite in dropped {
-                latest.dropped = Some(latest.dropped.flatten().into_iter().chain(rewrite).min());
-            }
+            dropped.into_iter().for_each(|rewrite| latest.note_dropped(rewrite));
         }
     }
 
-    /// Says whether it was on the line.
-    fn shelve(&mut self, query: QueryId, now: Nanos) -> bool {
+    /// Says whether it or its errand was on the line.
+    pub(super) fn shelve(&mut self, query: QueryId, now: Nanos) -> bool {
         self.note_removal(query);
+        let errand = self.queries.get_mut(query).and_then(|slot| slot.errand.take());
+        let had_errand = errand.is_some();
+        self.drop_errand(errand);
         let slot = self.queries.get_mut(query).expect("only live queries are shelved");
-        let Some(series) = slot.series.take() else { return false };
+        let Some(series) = slot.series.take() else { return had_errand };
         slot.shelved = Some(Box::new(Shelved { series, since: now }));
         true
     }
@@ -174,7 +194,8 @@ impl Verifier {
         }
         let slot = self.queries.get_mut(query).expect("it is live");
         let (Some(latest), Some(series)) = (&mut slot.latest, &mut slot.series) else { return };
-        (latest.started_at, latest.took, latest.tries) = (now, None, latest.tries.saturating_add(1));
+        latest.note_asked(now);
+        latest.tries = latest.tries.saturating_add(1);
         let dropped = latest.dropped.take();
         if !skips && dropped.is_none() {
             return;

@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 
+use super::bars::Bars;
 use super::replay::Replay;
 use super::{Event, Nanos, SECOND, Verifier};
 use crate::proof::plan::Plan;
+use crate::query::Last;
 use crate::series::Series;
 use crate::{Cursor, Epoch, Feed, HistoryMark, Nonce, Query, QueryError, QueryId, TimeProof, Timetable};
 
@@ -59,6 +61,7 @@ impl Verifier {
             slot.started().is_none()
                 && slot.replay.is_none()
                 && slot.query.anchor.is_none()
+                && slot.query.last.is_none()
                 && !Plan::new(self.keyring.feed(), &slot.query).is_ok_and(may_run_up)
         })
     }
@@ -74,11 +77,14 @@ impl Verifier {
     /// If it needs the [present](super::Clock::present) and that is not known, it starts when a nonce is answered.
     pub fn subscribe(&mut self, query: Arc<Query>, start: Start, now: Nanos) -> Result<QueryId, QueryError> {
         let timetable = Timetable::new(self.keyring.feed(), &query)?;
+        if self.recorder.is_some() {
+            query.check_recordable()?;
+        }
         let start = timetable.start(start);
         let series = self.series_at(&query, start)?;
         let id = self.queries.take_number();
-        let needs_present = self.confirms || query.latest_only;
-        self.has_latest |= query.latest_only;
+        let needs_present = self.confirms || query.latest_only || query.last.is_some();
+        self.has_latest |= query.may_skip();
         let now = self.add(id, query, timetable.step(), start, now);
         match series.filter(|_| !needs_present) {
             Some(series) => _ = self.start(id, series, now),
@@ -129,22 +135,35 @@ impl Verifier {
         let delay = delay(self.keyring.feed(), nonce, spread);
         for query in self.queries().collect::<Vec<_>>() {
             if let Some(slot) = self.queries.get(query).filter(|slot| slot.awaits(made)) {
-                let phase =
-                    if slot.replay.is_some() || slot.shelved.is_some() { 0 } else { delay % slot.step };
+                let phase = if slot.replay.is_some() || slot.shelved.is_some() || slot.query.last.is_some() {
+                    0
+                } else {
+                    delay % slot.step
+                };
                 self.start_at_present(query, Epoch(epoch.0 + phase), now);
             }
         }
     }
 
+    /// A signature of an earlier epoch may be of a history that had been given up by the `present`.
+    pub(super) fn oldest_anchor(&self, present: Epoch) -> Epoch {
+        Epoch(present.0.saturating_sub(TimeProof::leeway(self.keyring.feed()))).max(self.resumed)
+    }
+
     fn start_at_present(&mut self, query: QueryId, present: Epoch, now: Nanos) {
+        self.place_at_present(query, present, now);
+        self.begin_errand(query, present, now);
+    }
+
+    fn place_at_present(&mut self, query: QueryId, present: Epoch, now: Nanos) {
         const CHECKED: &str = "it was checked when it was added";
-        let recent = Epoch(present.0.saturating_sub(TimeProof::leeway(self.keyring.feed())));
+        let oldest_anchor = if self.confirms { self.oldest_anchor(present) } else { Epoch(0) };
         let slot = self.queries.get_mut(query).expect("only live queries start");
         if slot.shelved.is_some() {
             return self.unshelve(query, present, now);
         }
         let start = slot.replay.as_mut().map_or(Start::Now, |replay| {
-            replay.oldest_anchor = if self.confirms { recent.max(self.resumed) } else { Epoch(0) };
+            replay.oldest_anchor = oldest_anchor;
             match replay.start {
                 Start::Resume(_, mark) if query.is_check() => Start::Resume(present, mark),
                 start => start,
@@ -158,7 +177,9 @@ impl Verifier {
             return self.queries.set_timer(query, &self.clock, now);
         }
         let timetable = Timetable::new(feed, &text).expect(CHECKED);
-        let begins = if start == Start::Newest {
+        let begins = if let Some(Last::Bars(count)) = text.last {
+            timetable.last_by(present).map(|newest| Bars::first(feed, &text, count, newest))
+        } else if start == Start::Newest {
             timetable.last_by(present)
         } else {
             // A recording would prove the result that the application does not get.
@@ -168,6 +189,10 @@ impl Verifier {
         let series = Series::new(feed, &text, begins.unwrap_or(present)).expect(CHECKED);
         let first = slot.first.max(self.start(query, series, now));
         self.queue.push(Event::Started { query, first });
+        if text.has_bars() {
+            self.skip_to(query, present, now);
+            self.queries.set_timer(query, &self.clock, now);
+        }
     }
 
     /// Returns the epoch of the query's first result.

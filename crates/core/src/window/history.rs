@@ -137,6 +137,16 @@ pub(super) struct History {
 }
 
 impl Subscription {
+    /// The mark of its last result, or of the history that it is in.
+    pub(crate) fn mark(&self) -> Option<HistoryMark> {
+        self.history.mark
+    }
+
+    /// The epoch of the first result that it has passed over, until it has the next.
+    pub(crate) fn skipped(&self) -> Option<Epoch> {
+        self.skipped
+    }
+
     /// See [`Series::skip`](crate::Series::skip).
     pub(crate) fn skip(
         &mut self,
@@ -149,6 +159,7 @@ impl Subscription {
             *mark = mark.map(|mark| mark.back_at(taken));
             *rewrite = untold.into_iter().chain(*rewrite).min();
         }
+        self.lose_aim();
         self.begin_anew(to);
         self.skipped = (from < to).then_some(from);
         self.history.rewrite

@@ -13,6 +13,7 @@ mod pieces;
 mod slide;
 mod table;
 mod table_cache;
+mod tape;
 mod trades;
 
 use std::sync::Arc;
@@ -27,7 +28,7 @@ use crate::evidence::{Anchor, Method, Update};
 use crate::periods::Periods;
 use crate::proof::plan::Plan;
 use crate::proof::schedule::Schedule;
-use crate::query::{MAX_NAMED_LANES, Projection};
+use crate::query::{Last, MAX_NAMED_LANES, Projection};
 use crate::stint::Branch;
 use crate::verify::{HeldLogs, Root, Words};
 use crate::{
@@ -61,6 +62,8 @@ pub struct Subscription {
     logs: Option<Box<HeldLogs>>,
     never_traded: Box<[Symbol]>,
     window: Window,
+    /// For `LAST n TRADES`.
+    tape: Option<Box<tape::Tape>>,
     history: History,
     /// Whether the next update is to build on nothing that is held.
     asks_whole: bool,
@@ -118,6 +121,11 @@ impl Subscription {
             logs: None,
             never_traded: [].into(),
             window,
+            tape: if let Some(Last::Trades(length)) = query.last {
+                Some(tape::Tape::new(length).into())
+            } else {
+                None
+            },
             history: History::default(),
             asks_whole: false,
             unshown: None,
@@ -195,7 +203,11 @@ impl Subscription {
         let schedule = &self.schedule;
         let start =
             self.periods.as_ref().map_or(schedule.start_of(schedule.first), |it| it.first_start(schedule));
-        Epoch(if self.known == start { 0 } else { self.known.max(schedule.first).max(self.plan.as_of) })
+        Epoch(if self.known == self.first_edge(start) {
+            0
+        } else {
+            self.known.max(schedule.first).max(self.plan.as_of)
+        })
     }
 
     /// Drops all that came from a history that was given up, to go on in `stint` or else in any.
@@ -208,7 +220,7 @@ impl Subscription {
     pub(crate) fn begin_anew(&mut self, first: Epoch) {
         self.schedule = self.plan.schedule(first);
         let start = self.periods.as_mut().map(|periods| periods.begin(&self.schedule));
-        self.known = start.unwrap_or(self.schedule.start_of(self.schedule.first));
+        self.known = self.first_edge(start.unwrap_or(self.schedule.start_of(self.schedule.first)));
         (self.window, self.held, self.by_board, self.logs) =
             (Window::new(&self.plan), Held::Nothing, None, None);
     }

@@ -80,7 +80,8 @@ impl TradeWindow {
                 }
             }
         }
-        self.size = self.size - expired + added.len() as u64;
+        // A tape has not counted its window's oldest trades, whose amendments still come.
+        self.size = self.size.saturating_sub(expired) + added.len() as u64;
         Change { reset: end == advance.schedule.first, expired, added, amended, size: self.size }
     }
 

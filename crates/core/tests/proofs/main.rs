@@ -42,6 +42,7 @@ mod recordings;
 mod retention;
 mod rig;
 mod rules;
+mod screens;
 mod shapes;
 mod siblings;
 mod since;

@@ -236,6 +236,7 @@ impl Replayed {
         branches: &mut Branches,
     ) -> Result<Vec<Answer>, Rejection> {
         self.series.allow_padding();
+        self.series.aim_tape(update.from);
         let outcome = self.series.accept(keyring, anchor, update).map(|(answers, _)| answers);
         let unshown = self.series.subscription().and_then(|it| it.unshown_stint());
         let (Err(Rejection::OtherHistory), Some(ours), Some(theirs)) = (&outcome, self.stint(), unshown)

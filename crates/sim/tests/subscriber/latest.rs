@@ -3,14 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tickproof_core::{Epoch, QueryId, Start};
+use tickproof_core::{Answer, Epoch, Event, QueryId, Start};
 use tickproof_delivery::Choice;
 use tickproof_liar::Mode;
 use tickproof_market::{Market, MarketSpec};
-use tickproof_oracle::Seen;
+use tickproof_oracle::{Outcome, Seen};
 use tickproof_session::recording::{Entry, Replay};
 use tickproof_sim::judge::{assert_current, assert_safe, assert_well};
-use tickproof_sim::net::{Link, Unit};
+use tickproof_sim::net::{Line, Link, Unit};
 use tickproof_sim::{Activity, Trading, World, ms};
 
 use super::DATAGRAMS;
@@ -279,4 +279,76 @@ fn pauses_of_any_length_at_any_moment_lose_nothing_and_blame_nobody() {
     assert_well(&world);
     assert!(skips(&world)[..5].iter().all(|count| *count > 2), "{:?}", skips(&world));
     assert_recorded(&mut world);
+}
+
+/// The results that a busy application takes now and then, until so much time has passed.
+fn take(world: &mut World, milliseconds: u64, answers: &mut [Vec<Answer>; 2]) {
+    for _ in 0..milliseconds / 50 {
+        world.run(50);
+        world.call(0, |subscriber, now| {
+            while let Some(event) = subscriber.poll_event(now) {
+                match event {
+                    Event::Result { query, answer, .. } => answers[query.0 as usize].push(answer),
+                    Event::Rejected { relay, .. } => assert_eq!(Line::number_of(&relay), 0),
+                    Event::Ended { .. } => panic!("{event:?}"),
+                    _ => {}
+                }
+            }
+        });
+    }
+}
+
+#[test]
+fn a_tape_and_bars_go_on_through_a_liar_a_failover_a_cut_a_pause_and_a_new_key() {
+    const TAPE: &str = "SELECT * FROM trades WHERE symbol = 'GOLD' WINDOW 1h EVERY 200ms";
+    const CHART: &str =
+        "SELECT open, close, count FROM amended_trades WHERE symbol = 'GOLD' SINCE EACH 2s EVERY 200ms";
+    // The first trouble strikes at each stage of the start.
+    for delay_ms in (0..600).step_by(50) {
+        let mut world = started(DATAGRAMS, 4);
+        (0..4).for_each(|relay| delay(&mut world, relay, 20));
+        (world.options.choice, world.conduct(0).lie) = (Choice::InOrder, Some(Mode::Drop));
+        world.run(60_000);
+        let (user, now, mut answers) = (world.join(NO_QUERY), world.now(), [Vec::new(), Vec::new()]);
+        world.set_activity(user, Activity::Busy);
+        for text in [format!("{TAPE} LAST 5 TRADES LATEST ONLY"), format!("{CHART} LAST 20 BARS")] {
+            world.users[user].subscribe(&text, 2, Start::Now, now);
+        }
+        take(&mut world, delay_ms, &mut answers);
+        world.kill(1);
+        take(&mut world, 3000, &mut answers);
+        assert!(answers.iter().all(|it| !it.is_empty()), "{delay_ms}");
+        for is_cut in [true, false] {
+            (world.net.accesses[0].cut_up, world.net.accesses[0].cut_down) = (is_cut, is_cut);
+            take(&mut world, 9000, &mut answers);
+        }
+        for is_paused in [true, false, true, false] {
+            set_paused(&mut world, 0..2, is_paused);
+            world.exchange.rotate_key();
+            take(&mut world, if is_paused { 5000 } else { delay_ms }, &mut answers);
+        }
+        take(&mut world, 3000, &mut answers);
+
+        let (oracle, [tape, bars]) = (&world.exchange.oracle, &answers);
+        assert!(
+            answers.iter().all(|it| it.last().unwrap().epoch().0 + 5 > world.exchange.end().0),
+            "{delay_ms}"
+        );
+        let mut shown = Vec::new();
+        for answer in tape {
+            let Outcome::Trades { reset, expired, added, .. } = Outcome::of(answer) else {
+                panic!("it has rows")
+            };
+            shown.drain(..if reset { shown.len() } else { expired as usize });
+            shown.extend(added);
+            let all = oracle.expected(TAPE, &[answer.epoch()]).unwrap();
+            assert!(
+                matches!(&all[0], Outcome::Trades { added, .. } if shown.len() == 5 && added.ends_with(&shown))
+            );
+        }
+        bars.iter().for_each(|bar| oracle.assert_exact(CHART, std::slice::from_ref(bar)));
+        let starts =
+            Vec::from_iter(bars.chunk_by(|a, b| a.start_ns() == b.start_ns()).map(|it| it.last().unwrap()));
+        assert!(starts.len() > 35 && starts.windows(2).all(|pair| pair[0].end_ns() == pair[1].start_ns()));
+    }
 }

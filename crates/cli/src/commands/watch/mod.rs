@@ -210,7 +210,8 @@ impl Watch {
         let from = args.from.map_or(Ok(Start::Now), |from| start_of(from, &file.feed));
         let from = from.map_err(|error| BadInput(format!("--from: {error}")))?;
         if args.record.is_some() {
-            cursor.check_recordable(from).map_err(|error| BadInput(format!("--from: {error}")))?;
+            let flag = if args.from.is_some() { "--from" } else { "--record" };
+            cursor.check_recordable(from).map_err(|error| BadInput(format!("{flag}: {error}")))?;
         }
         let own = |path| OwnedOutput::open(path, args.cursor.is_some());
         let output = args.output.as_deref().map(own).transpose()?;

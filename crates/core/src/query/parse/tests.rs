@@ -23,6 +23,21 @@ fn reads_every_clause_in_any_case() {
 }
 
 #[test]
+fn a_relay_is_sent_no_clause_that_only_the_subscriber_acts_on() {
+    for (ending, sent) in [
+        ("latest only;", ""),
+        ("LAST 5 BARS ON CHANGE", " ON CHANGE"),
+        ("on change LATEST ONLY", " ON CHANGE"),
+    ] {
+        for columns in ["close", "close AS last_price"] {
+            let query: Query =
+                format!("SELECT {columns} FROM trades SINCE EACH 1m {ending}").parse().unwrap();
+            assert_eq!(query.sent_text(), format!("SELECT close FROM trades SINCE EACH 1m{sent}"));
+        }
+    }
+}
+
+#[test]
 fn contradictions_match_nothing() {
     for conditions in [
         "price > 5 AND price < 5",
@@ -51,6 +66,21 @@ fn errors_point_at_the_place_and_say_what_is_right() {
     // The place at fault stands between brackets.
     for (marked, advice) in [
         ("[]", "starts with SELECT"),
+        ("SELECT * FROM trades WINDOW 1s LATEST[]", "LATEST ONLY"),
+        ("SELECT * FROM trades WINDOW 1s LATEST ONLY [EVERY] 1s", "comes last"),
+        (
+            "SELECT * FROM trades DURING '2027-01-05T13:00:00Z' TO '2027-01-05T14:00:00Z' [LATEST] ONLY",
+            "every part",
+        ),
+        (
+            "SELECT * FROM trades DURING '2027-01-05T13:00:00Z' TO '2027-01-05T14:00:00Z' [LAST] 5 TRADES",
+            "no LAST",
+        ),
+        ("SELECT * FROM trades WINDOW 1s LAST [0] TRADES", "1 to 10000"),
+        ("SELECT * FROM trades WINDOW 1s LAST 5[]", "TRADES or BARS"),
+        ("SELECT count FROM trades WINDOW 1s [LAST 5 TRADES]", "SELECT *"),
+        ("SELECT * FROM trades SINCE EACH 1m [LAST 5 BARS]", "aggregates"),
+        ("SELECT close FROM trades SINCE '09:30 UTC' [LAST 5 BARS]", "SINCE EACH"),
         ("SELECT [price] FROM trades WINDOW 1s", "* for whole trades"),
         ("SELECT count[(]*) FROM trades WINDOW 1s", "no arguments"),
         ("SELECT count, [count] FROM trades WINDOW 1s", "already"),

@@ -99,6 +99,7 @@ impl Parser<'_> {
                 "a fixed interval has one result for each part, and takes no ON CHANGE"
             }
             () if self.next.is("LATEST") => "a fixed interval gives every part, and takes no LATEST ONLY",
+            () if self.next.is("LAST") => "a fixed interval gives all of each part, and takes no LAST",
             () => "expected the end of the query, or one EVERY and the length of the interval's parts",
         })?;
         // Windows that do not overlap need nothing kept for the next.
