@@ -19,6 +19,9 @@ use crate::host::Host;
 /// A node that has missed more time than this takes that for a stop.
 const LONGEST_ABSENCE: Duration = Duration::from_secs(1);
 
+/// The same if the wall clock has gained this much on the other. No stall of a busy machine does that, so it can be short.
+const LONGEST_LEAP: Duration = Duration::from_millis(10);
+
 /// A longer delay of the feed also counts as a stop, whatever its cause.
 const LONGEST_DELAY: Duration = Duration::from_secs(5);
 
@@ -41,14 +44,19 @@ struct Seen {
 }
 
 impl Seen {
-    fn starting_at(wall_ns: u64) -> Self {
-        Self { look: (Instant::now(), wall_ns), present_since: Instant::now(), resumed: Epoch(0) }
+    fn starting_at(look: (Instant, u64)) -> Self {
+        Self { look, present_since: Instant::now(), resumed: Epoch(0) }
     }
+}
+
+/// The wall clock comes second.
+fn read_clocks(host: &dyn Host) -> (Instant, u64) {
+    (Instant::now(), host.wall_ns())
 }
 
 impl Stops {
     pub(crate) fn new(feed: Feed, host: Arc<dyn Host>) -> Self {
-        Self { feed, seen: Mutex::new(Seen::starting_at(host.wall_ns())), host }
+        Self { feed, seen: Mutex::new(Seen::starting_at(read_clocks(&*host))), host }
     }
 
     /// Never returns.
@@ -61,14 +69,16 @@ impl Stops {
 
     /// Call when the lead has changed hands.
     pub(crate) fn note_election(&self) {
-        *self.seen.lock() = Seen::starting_at(self.host.wall_ns());
+        *self.seen.lock() = Seen::starting_at(read_clocks(&*self.host));
     }
 
     fn look(&self) {
-        let (mut seen, wall_ns) = (self.seen.lock(), self.host.wall_ns());
-        let (then, then_ns) = std::mem::replace(&mut seen.look, (Instant::now(), wall_ns));
-        if then.elapsed().max(Duration::from_nanos(wall_ns.saturating_sub(then_ns))) > LONGEST_ABSENCE {
-            *seen = Seen::starting_at(wall_ns);
+        let mut seen = self.seen.lock();
+        let (then, then_ns) = std::mem::replace(&mut seen.look, read_clocks(&*self.host));
+        // This spans both readings of the wall clock, however long the process has stood still beside either.
+        let (passed, by_wall) = (then.elapsed(), Duration::from_nanos(seen.look.1.saturating_sub(then_ns)));
+        if passed > LONGEST_ABSENCE || by_wall > passed + LONGEST_LEAP {
+            *seen = Seen::starting_at(seen.look);
         }
     }
 
@@ -123,16 +133,20 @@ mod tests {
         assert_eq!([4, 0].map(answer), [[Some(99)], [Some(101)]]);
     }
 
-    /// See `journal/bugs/restored-memory-begins-no-stint.md`.
+    /// A machine whose memory is restored counts none of the lost time, until its wall clock is set.
     #[test]
-    #[should_panic(expected = "no stint begins")]
-    fn known_issue_a_node_whose_memory_is_rolled_back_by_half_a_second_notices_that() {
+    fn a_node_whose_memory_is_rolled_back_by_under_a_second_notices_that_by_its_wall_clock() {
         let (root_key, epoch_ns) = (RootKey::new(&[1; 32]).public(), 100_000_000);
-        let stops =
-            Stops::new(Feed { id: Digest::default(), root_key, genesis_ns: 0, epoch_ns }, Arc::new(RealHost));
-        let past = Instant::now() - Duration::from_secs(10);
-        *stops.seen.lock() =
-            Seen { present_since: past, ..Seen::starting_at(RealHost.wall_ns() - 5 * epoch_ns) };
-        assert!(stops.resumed(Epoch(10), Epoch(0), 15 * epoch_ns).is_some(), "no stint begins");
+        let feed = Feed { id: Digest::default(), root_key, genesis_ns: 0, epoch_ns };
+        for lost_epochs in [1, 5] {
+            let (stops, (now, wall_ns)) = (Stops::new(feed, Arc::new(RealHost)), read_clocks(&RealHost));
+            let look = (now, wall_ns - lost_epochs * epoch_ns);
+            *stops.seen.lock() =
+                Seen { present_since: now - Duration::from_secs(10), ..Seen::starting_at(look) };
+            assert!(
+                stops.resumed(Epoch(10), Epoch(0), (10 + lost_epochs) * epoch_ns).is_some(),
+                "no stint begins"
+            );
+        }
     }
 }

@@ -72,15 +72,17 @@ fn a_new_leader_begins_a_stint_with_the_first_epoch_that_it_closes() {
 /// So does a machine that is restored with its memory.
 #[test]
 #[ignore = "long"]
-fn a_member_that_has_missed_over_a_second_begins_a_stint() {
+fn a_member_whose_wall_clock_shows_that_it_has_missed_time_begins_a_stint() {
     let cluster = Cluster::start(1);
     // An epoch from before its election would begin one anyway.
     stints(&cluster);
     thread::sleep(std::time::Duration::from_secs(2));
-    let before = stints(&cluster);
-    cluster.machines[&0].clock_offset_ns.store(1_200_000_000, Ordering::SeqCst);
-    thread::sleep(QUIET);
-    assert_ne!(stints(&cluster), before);
+    for missed_ns in [1_200_000_000, 200_000_000] {
+        let before = stints(&cluster);
+        cluster.machines[&0].clock_offset_ns.fetch_add(missed_ns, Ordering::SeqCst);
+        thread::sleep(QUIET);
+        assert_ne!(stints(&cluster), before);
+    }
 }
 
 /// The silent member might have a record of them. After a rollback they are built alike, so one witness's head is recorded,
