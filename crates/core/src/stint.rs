@@ -135,11 +135,17 @@ impl Stint {
     }
 
     fn follows(&self, earlier: &Self) -> bool {
-        self.0[LINK..] == earlier.link_to()
+        self.link() == earlier.link_to()
     }
 
-    /// Only the exchange chooses what is hashed here, so a forger needs a second preimage, and 112 bits are enough.
-    fn link_to(&self) -> [u8; 14] {
+    /// What names the stint before it.
+    pub fn link(&self) -> [u8; 14] {
+        *self.0.last_chunk().expect("it ends with that")
+    }
+
+    /// The [link](Self::link) of any stint that follows it. Only the exchange chooses what is hashed here, so a forger needs a
+    /// second preimage, and 112 bits are enough.
+    pub fn link_to(&self) -> [u8; 14] {
         *Digest::of(Tag::Stint, &self.0).0.first_chunk().expect("a digest is longer")
     }
 }

@@ -1,20 +1,17 @@
 //! What a recording shows of where the exchange's histories part.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 
 use tickproof_core::{Delegation, Digest, Epoch, HistoryMark, Stint, Timeline};
 
 use super::RecordingError;
-use super::search::{self, follows};
-
-/// More stops of the exchange than one recording spans. Anyone can make stamps up, and each takes a hash to try.
-const MAX_STINTS: usize = 1024;
+use super::search;
+use super::stints::Stints;
 
 /// The stints and recoveries that a recording has shown.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(super) struct Branches {
-    /// Each with the one before it, if that is here too. A hash links the two, so a stint needs no other proof.
-    stints: HashMap<Stint, Option<Stint>>,
+    stints: Stints,
     /// The first epoch that each need not share with the timeline before.
     timelines: BTreeMap<Timeline, Epoch>,
     /// The heads that proofs rest on, each with the epoch at which its stint resumed.
@@ -26,58 +23,41 @@ pub(super) struct Branches {
     pub unlinked: Option<(Epoch, HistoryMark)>,
 }
 
-impl Default for Branches {
-    fn default() -> Self {
-        Self {
-            stints: [(Stint::default(), None)].into(),
-            timelines: BTreeMap::new(),
-            heads: BTreeMap::new(),
-            forks: BTreeMap::new(),
-            unlinked: None,
-        }
-    }
-}
-
 impl Branches {
     /// It grows whenever this learns of another stint, recovery or fork.
     pub fn known(&self) -> usize {
-        self.stints.len() + self.timelines.len() + self.forks.len()
+        self.stints.count() + self.timelines.len() + self.forks.len()
     }
 
     /// Takes the stamps that a proof starts with.
     pub fn note_stamps(&mut self, proof: &[u8]) {
-        proof.chunks(size_of::<Digest>()).map_while(Stint::from_stamp).for_each(|it| self.note_stint(it));
+        let stints = Vec::from_iter(proof.chunks(size_of::<Digest>()).map_while(Stint::from_stamp));
+        stints.into_iter().rev().for_each(|stint| self.note_stint(stint));
     }
 
     pub fn note_stint(&mut self, stint: Stint) {
-        if self.stints.contains_key(&stint) || self.stints.len() == MAX_STINTS {
-            return;
-        }
-        let before = self.stints.keys().find(|earlier| follows(&stint, earlier)).copied();
-        for (_, link) in self.stints.iter_mut().filter(|(later, _)| follows(later, &stint)) {
-            *link = Some(stint);
-        }
-        self.stints.insert(stint, before);
+        self.stints.note(stint);
     }
 
     /// The stints before `later`, newest first, as far as they are known. If they do not lead back to `earlier`, it first
     /// searches for the rest from `edge` on.
     pub fn stints_before(&mut self, later: Stint, earlier: Stint, edge: Epoch) -> Vec<Stint> {
         [earlier, later].into_iter().for_each(|stint| self.note_stint(stint));
-        if let Some(oldest) = self.lineage(later).pop().filter(|it| it.resumed() > earlier.resumed()) {
-            let descendants = self.stints.keys().filter(|stint| self.lineage(**stint).contains(&earlier));
+        let oldest = self.stints.lineage(&later).oldest();
+        if oldest.resumed() > earlier.resumed() {
+            let descendants = self.stints.all().filter(|stint| self.stints.lineage(stint).has(&earlier));
             let newest =
                 descendants.filter(|it| it.resumed() < oldest.resumed()).max_by_key(|it| it.resumed());
             let newest = newest.copied().unwrap_or(earlier);
             let found = search::between(newest, oldest, edge.max(newest.first()));
             found.into_iter().flatten().for_each(|stint| self.note_stint(stint));
         }
-        self.lineage(later).split_off(1)
+        self.stints.lineage(&later).stints().skip(1).collect()
     }
 
-    /// A stint and the known ones before it, newest first.
-    fn lineage(&self, stint: Stint) -> Vec<Stint> {
-        std::iter::successors(Some(stint), |stint| self.stints.get(stint).copied().flatten()).collect()
+    /// Whether the stint of a `later` result is that of an `earlier` one, or is shown to follow from it.
+    pub fn continues(&self, earlier: &HistoryMark, later: &HistoryMark) -> bool {
+        self.stints.lineage(&later.stint().unwrap_or_default()).has(&earlier.stint().unwrap_or_default())
     }
 
     /// Takes a head that a proof has verified against. It fails if that stint has signed another for the epoch, since
@@ -125,16 +105,17 @@ impl Branches {
 
     /// The first epoch that the histories of an `earlier` and a `later` result are not shown to share, if anything links them.
     pub fn shared(&self, earlier: HistoryMark, later: HistoryMark) -> Option<Epoch> {
-        let [ours, theirs] = [earlier, later].map(|mark| self.lineage(mark.stint().unwrap_or_default()));
-        let common = ours.iter().find(|stint| theirs.contains(stint));
+        let stints = [earlier, later].map(|mark| mark.stint().unwrap_or_default());
+        let [ours, theirs] = stints.each_ref().map(|stint| self.stints.lineage(stint));
+        let since = ours.common(&theirs).map(|common| common.resumed());
         // Their hashes can show that both follow one stint, which need not be known itself.
-        common.or(ours.last().filter(|oldest| theirs.last().is_some_and(|it| it.is_sibling_of(oldest))))?;
-        let since = common.map(Stint::resumed);
-        let stops = ours.iter().chain(&theirs).filter(|stint| Some(stint.resumed()) > since);
-        let stop = stops.map(Stint::first).min();
+        if since.is_none() && !ours.oldest().is_sibling_of(&theirs.oldest()) {
+            return None;
+        }
+        let stop = [ours, theirs].iter().filter_map(|lineage| lineage.first_after(since)).min();
         // A recovery begins a stint, which tells the branch to a subscriber that is shown only a later key.
         let is_told =
-            stop.is_some() && ours[0] != Stint::default() && later.timeline().0 == earlier.timeline().0 + 1;
+            stop.is_some() && stints[0] != Stint::default() && later.timeline().0 == earlier.timeline().0 + 1;
         let recovered = match is_told && !self.has_branch(later.timeline()) {
             true => Epoch::MAX,
             false => self.unrecovered(earlier, later),
@@ -145,9 +126,9 @@ impl Branches {
     /// Whether the history of a `later` result is shown to lack an `earlier` one that depends on the epochs before `end`.
     /// That needs no link, since a history has no epoch of an earlier stint from the first of a later stint on.
     pub fn has_replaced(&self, earlier: HistoryMark, end: Epoch, later: HistoryMark) -> bool {
-        let (ours, theirs) = (earlier.generation().1, self.lineage(later.stint().unwrap_or_default()));
+        let (ours, theirs) = (earlier.generation().1, later.stint().unwrap_or_default());
         let recoveries = earlier.timeline().0 + 1..=later.timeline().0;
-        theirs.iter().any(|stint| stint.resumed() > ours && stint.first() < end)
+        self.stints.lineage(&theirs).first_after(Some(ours)).is_some_and(|first| first < end)
             || self
                 .timelines
                 .iter()

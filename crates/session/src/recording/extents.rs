@@ -183,11 +183,14 @@ impl Extents {
             return None;
         }
         let Results { eras, as_of, .. } = &self.queries[place];
+        let tips = self.tips(branches);
         let lost_from = |era: &Era| {
             let end = era.last.next().max(*as_of);
             let across = branches.shared(era.mark, mark).unwrap_or(branches.unrecovered(era.mark, mark));
-            let from =
-                self.rolled_back_from(era, end, branches).into_iter().chain((across < end).then_some(across));
+            let from = self
+                .rolled_back_from(era, end, &tips, branches)
+                .into_iter()
+                .chain((across < end).then_some(across));
             let from = from.min().or(branches.has_replaced(era.mark, end, mark).then_some(Epoch(0)));
             // Under `AS OF`, a branch after a result's window undoes it too.
             from.map(|from| if from < *as_of { from.min(era.first) } else { from })
@@ -220,15 +223,34 @@ impl Extents {
     /// Whether the file shows that a result was lost, or may have been, and no rewrite has told of that.
     fn mixes_histories(&self, branches: &Branches) -> bool {
         let mut eras = self.queries.iter().flat_map(|it| it.eras.values().map(|era| (era, it.as_of)));
-        eras.any(|(era, as_of)| self.rolled_back_from(era, era.last.next().max(as_of), branches).is_some())
+        let tips = self.tips(branches);
+        eras.any(|(era, as_of)| {
+            self.rolled_back_from(era, era.last.next().max(as_of), &tips, branches).is_some()
+        })
+    }
+
+    /// The generations that the next does not continue. Whatever another has replaced, one of these has too.
+    fn tips(&self, branches: &Branches) -> Vec<&HistoryMark> {
+        let nexts = self.generations.values().skip(1).map(Some).chain([None]);
+        let is_tip = |(mark, next): &(&HistoryMark, Option<&HistoryMark>)| {
+            next.is_none_or(|next| next.timeline() != mark.timeline() || !branches.continues(mark, next))
+        };
+        self.generations.values().zip(nexts).filter(is_tip).map(|(mark, _)| mark).collect()
     }
 
     /// If these results, which depend on the epochs before `end`, may not hold in a later history of their timeline: from
     /// which epoch on, or 0 if that is not known.
-    fn rolled_back_from(&self, era: &Era, end: Epoch, branches: &Branches) -> Option<Epoch> {
+    fn rolled_back_from(
+        &self,
+        era: &Era,
+        end: Epoch,
+        tips: &[&HistoryMark],
+        branches: &Branches,
+    ) -> Option<Epoch> {
         let (timeline, resumed) = era.mark.generation();
         let shared = |later: &HistoryMark| branches.shared(era.mark, *later);
-        let later = self.generations.range((timeline, resumed)..=(timeline, Epoch::MAX)).map(|(_, it)| it);
+        let later =
+            tips.iter().copied().filter(|it| it.timeline() == timeline && it.generation().1 >= resumed);
         let linked = later.chain([&self.latest[&timeline]]).filter_map(shared).filter(|shared| *shared < end);
         let forks = branches.forks.iter().filter(|((of, [_, later]), _)| *of == timeline && *later > resumed);
         let unlinked = forks.filter_map(|((_, stints), fork)| {

@@ -9,6 +9,7 @@ mod parts;
 mod replay;
 mod replayed;
 mod search;
+mod stints;
 
 pub use error::RecordingError;
 pub use extents::Extent;
