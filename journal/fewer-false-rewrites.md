@@ -8,13 +8,28 @@ A subscriber that met only a later key of the next timeline was told `rewritten`
 
 **The wrong guess was that stints could replace the keys altogether.** Three cases need the key, and still tell everybody without it.
 
-- The exchange leaves a timeline out on purpose when two histories were signed in one, perhaps within one stint. A jump of two timelines may be that, so a subscriber that has missed two recoveries still needs the key of the first. Relays would have to store those keys beyond their trades, which is not built.
+- The exchange leaves a timeline out on purpose when two histories were signed in one, perhaps within one stint. A jump of two timelines may be that, so a subscriber that has missed two recoveries still needs the key of the first.
 - A recovery from before a feed's first stint began none.
 - A mark of 0.3.0 has no stint.
 
 A rewrite that stints find comes with the query's next update, where one that a key finds comes with the next proof of time.
 
 The first version passed live and failed in recordings. The update whose stamps show a loss is not taken, so it is not recorded, and `verify` added a second `rewritten` with no epoch. It now takes the recorded rewrite for that timeline's branch.
+
+### Two recoveries
+
+A relay found those keys only in the trades that it kept, so an honest relay that had started later could not show them. Every node now stores them in a file of their own. Members copy it as they do brinks, and a relay asks for it before it takes a checkpoint.
+My first version asked only once the relay had a view, and its test showed that a new relay would then serve its first subscribers without the keys.
+
+A relay that withholds the key leaves two runs that look alike. In both, a subscriber's last result is epoch 39 under key 1, a stint begins at 40, and key 2,048 begins at 80.
+In the first, a recovery gave key 1,024 to the stint at 40. In the second that stint was a plain restart, the subscriber's result was from the other side of a fork within one stint, and the recovery at 80 left timeline 1 out for that reason.
+Every signature that the subscriber is shown is by key 2,048, and only hashes of heads that it never sees differ. It has lost nothing in the first run, and its result in the second. Waiting for the key would wait for ever in the second.
+A recovery could say in its key whether it leaves a timeline out, but a delegation has no room that 0.5.0 would read.
+
+## Recordings of many elections
+
+`verify` tracked 1,024 stints and ignored later ones, which was ample until every election began one. It also compared every stint's results with every later stint's at each new one, by walking both lineages, so its time grew with about the fourth power of their number.
+Stints are now found by their links, in runs that follow each other, and results are compared only with the tips of the histories. There is no limit.
 
 ## Two lost restarts
 

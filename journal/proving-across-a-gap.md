@@ -47,9 +47,28 @@ If the write fails, deletion goes on, and the member gets them from the others. 
 
 A first draft refused a query as `history_gone` just after the archive's start, since the members' last answers were from before it knew of its gap. An answer now counts against a head only if that head was brought.
 
-The replay to that head needs a milestone after the gap before it, and there was one for each pack of 1,024 pages. So an archive that was down twice within an hour refused the time between. It now stores another after each gap. Two places of damage within one pack can still leave the time between them unprovable.
+The replay to that head needs a milestone after the gap before it, and there was one for each pack of 1,024 pages. So an archive that was down twice within an hour refused the time between. It now stores another after each gap.
 
-Heads that release 0.5.0 or an earlier one has deleted have no fingerprint, and that stays a known issue.
+## Heads that 0.5.0 has deleted
+
+They have no fingerprint. But while the archive is whole, each head names the one before, up to one that the member holds. So at its start a member asks the archive for the heads and details of those pages, and keeps the fingerprint of each that hashes link to its own.
+That takes about 7 kB a page, once, where the `trades` files would take the whole feed. It needs no trust in the archive.
+
+No hash crosses a gap that was there already. Take two runs, in both of which the members have deleted pages 0 to 9, the archive lacks page 5, and key 1 has been retired. In the first the archive holds the true pages 0 to 4. In the second a thief of key 1 has given it others, with the same stints.
+The only hash that differs and that the exchange has ever made of them was in page 5. So a member sees a well-signed head in both, and must vouch for it in the first and must not in the second. Vouching until key 1 is retired would be sound, but the upgrade itself retires that key.
+
+## Two places of damage in one pack
+
+A replay from the pack's milestone stops at a lost `trades` file. Its test showed more than was listed: the archive offered only the head before the lost `page` file, so the time before the first place was refused too. It now also offers the head before that place.
+
+The time between the two places stays unprovable. Every proof passes through the directory, which needs the state of all lanes at one head in between. None of these was built.
+
+| Option | Verdict |
+|---|---|
+| A milestone for every page | It ends the bug. But a checkpoint has at least 200 bytes for every listed symbol, so 57,000 symbols would add over 300 GB a day however little they trade |
+| Milestones more often, each page's change to the state, or parity over a pack | Each only needs closer damage, or a third place |
+| Make the state from `page` files | It is a second builder of the forest, and fails if the first place has lost both files |
+| A member rebuilds the trades in between from an empty state, and vouches for that | Last prices and windows that reach back would be wrong, so the verifier would need a new kind of anchor |
 
 ## A job that lay in the gap
 

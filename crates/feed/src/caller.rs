@@ -225,6 +225,7 @@ pub(crate) async fn hear(socket: &mut Socket, request: &Request) -> Result<Reply
         Request::File(_)
         | Request::Edge(_)
         | Request::Brink(_)
+        | Request::Heads(_)
         | Request::Checkpoint
         | Request::Holdings(..) => MAX_DATA_BYTES,
         Request::Epochs(_) => MAX_EPOCH_BYTES,

@@ -9,7 +9,7 @@ use tickproof_core::format1::LaneLabel;
 use tickproof_core::proof::name::SignedName;
 use tickproof_core::proof::node::PAGE_EPOCHS;
 use tickproof_core::proof::totals::{Depth, Totals};
-use tickproof_core::{Digest, Epoch, Format, Keyring, Rejection};
+use tickproof_core::{Digest, Epoch, Format, Keyring, Rejection, Timeline};
 
 use crate::directory::Leaf;
 use crate::logs::Logs;
@@ -56,6 +56,11 @@ impl Checkpoint {
     /// The last epoch that it covers.
     pub fn epoch(&self) -> Epoch {
         self.latest.epoch()
+    }
+
+    /// That of its last epoch.
+    pub fn timeline(&self) -> Timeline {
+        Timeline::of(self.latest.delegation.serial)
     }
 
     /// Whether to store it, so many pages and bytes after the last that was stored. It grows with the symbols listed,

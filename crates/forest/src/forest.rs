@@ -92,6 +92,7 @@ impl Forest {
     /// Sets aside the files that are not of the history of a view which this forest has not built.
     fn leap(view: &mut View, parted: Option<Epoch>) {
         let archive = view.archive.clone();
+        view.latest().inspect(|latest| archive.note_key(&latest.delegation));
         archive.follow_lineage(view, parted);
         view.pages()
             .checked_sub(1)
@@ -213,6 +214,7 @@ impl Forest {
     }
 
     fn adopt(&mut self, mut view: View) -> Arc<View> {
+        view.latest().inspect(|latest| self.archive().note_key(&latest.delegation));
         let ends_page = view.end().0.is_multiple_of(PAGE_EPOCHS);
         if ends_page {
             self.archive().follow_lineage(&mut view, None);

@@ -262,6 +262,36 @@ fn a_member_vouches_for_the_heads_that_it_has_deleted_and_for_no_others() {
 }
 
 #[test]
+fn a_member_learns_just_the_deleted_heads_that_hashes_link_to_its_own() {
+    let [(ours, _dir), (lost, _lost_dir)] = [RECOVERED, LOST].map(history);
+    let lasts = |of: &Forest| {
+        Vec::from_iter(
+            (1..=PAGES).map(|end| of.view().epoch(Epoch(end * PAGE_EPOCHS - 1)).unwrap().head.head),
+        )
+    };
+    let heads = |of: &Forest, pages| of.archive().export_heads(pages);
+    let mut changed = heads(&ours, 0..PAGES);
+    // In the hash by which the last epoch of page 3 names the one before.
+    let at = heads(&ours, 0..4).len() - 4 * 32 - 1;
+    changed[at] ^= 1;
+    for (shown, first_learnt) in [
+        (heads(&ours, 0..PAGES), 0),
+        ([heads(&ours, 0..2), heads(&ours, 3..PAGES)].concat(), 3),
+        ([heads(&lost, 0..5), heads(&ours, 5..PAGES)].concat(), 5),
+        (changed, 3),
+    ] {
+        let (member, dir) = forgetful(RECOVERED);
+        fs::remove_file(dir.path().join(format!("{:012}.heads", 0))).unwrap();
+        let end = member.archive().oldest(Kind::Trades);
+        assert_eq!(member.pages_without_old_heads(end), Some(0..end));
+        assert_eq!(member.learn_old_heads(&heads(&lost, 0..PAGES), end).unwrap(), 0);
+        assert_eq!(member.learn_old_heads(&shown, end).unwrap(), end - first_learnt);
+        let vouched = member.vouches(&signer(), &[lasts(&ours), lasts(&lost)].concat()).unwrap();
+        assert!(vouched.iter().map(|it| it.head).eq(lasts(&ours).into_iter().skip(first_learnt as usize)));
+    }
+}
+
+#[test]
 fn it_replays_to_a_head_between_two_gaps_in_one_pack() {
     let ((origin, _origin_dir), dir) = (history(RECOVERED), TempDir::new().unwrap());
     let mut forest = Forest::create(&dir, feed(), Retention::FOR_EVER).unwrap();

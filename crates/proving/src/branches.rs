@@ -1,9 +1,7 @@
 //! The keys that started the last timelines. They tell the branches to a subscriber who missed them.
 
-use std::cmp::Reverse;
-
-use tickproof_core::{Delegation, Epoch, Stint, Timeline};
-use tickproof_forest::{Unavailable, View};
+use tickproof_core::{Delegation, Epoch, Timeline};
+use tickproof_forest::View;
 
 #[derive(Default)]
 pub(crate) struct Branches {
@@ -14,47 +12,16 @@ pub(crate) struct Branches {
 }
 
 impl Branches {
-    /// Takes the key of a view. The relay may have missed earlier ones or restarted since, so its history is to be read
-    /// too, where each recovery has begun a stint.
-    pub fn note_key(&mut self, view: &View, key: Delegation) {
-        let stints = if view.timeline() == Timeline(0) { &[] } else { view.lineage().stints };
-        self.unread = stints.iter().map(Stint::first).collect();
-        self.add(key);
+    /// Call with the first view of each key. The relay may have jumped over earlier ones.
+    pub fn note_key(&mut self, view: &View) {
+        self.unread = view.possible_branches();
     }
 
     pub fn read_history(&mut self, view: &View) {
-        let firsts = std::mem::take(&mut self.unread);
-        self.bisect(view, &firsts, [Timeline(0), view.timeline()]);
-    }
-
-    /// Reads the stints at which the timeline changes between these two. Every election begins a stint, and no subscriber is
-    /// served during a read, so it cannot read them all.
-    fn bisect(&mut self, view: &View, firsts: &[Epoch], [before, after]: [Timeline; 2]) {
-        let (earlier, rest) = firsts.split_at(firsts.len() / 2);
-        let Some((first, later)) = rest.split_first().filter(|_| before < after) else { return };
-        match view.epoch(*first) {
-            Ok(signed) => {
-                let timeline = Timeline::of(signed.delegation.serial);
-                self.add(signed.delegation);
-                self.bisect(view, earlier, [before, timeline]);
-                self.bisect(view, later, [timeline, after]);
-            }
-            Err(Unavailable::Missing(_)) => {
-                self.bisect(view, earlier, [before, after]);
-                self.unread.push(*first);
-                self.bisect(view, later, [before, after]);
-            }
-            Err(Unavailable::Expired) => self.bisect(view, later, [before, after]),
-        }
-    }
-
-    fn add(&mut self, key: Delegation) {
-        if key.starts_timeline() {
-            self.keys.insert(0, key);
-            self.keys.sort_by_key(|key| Reverse(key.serial));
-            self.keys.dedup_by_key(|key| key.serial);
-            self.keys.truncate(Timeline::BRANCHES_SHOWN);
-        }
+        self.unread = view.find_branches(&self.unread);
+        let keys =
+            view.archive().branches().into_iter().filter(|key| Timeline::of(key.serial) <= view.timeline());
+        self.keys = keys.take(Timeline::BRANCHES_SHOWN).collect();
     }
 }
 
@@ -75,8 +42,12 @@ fn it_finds_the_keys_of_recoveries_however_many_elections_have_followed() {
         forest.extend(body, Vec::new(), &signer).unwrap();
     }
     forest.flush().unwrap();
-    let mut branches = Branches::default();
-    branches.note_key(&forest.view(), keys[4]);
+    // Release 0.5.0 stored no keys.
+    drop(forest);
+    std::fs::remove_file(dir.path().join("branches")).unwrap();
+    let (forest, mut branches) =
+        (Forest::open(&dir, feed, Retention::FOR_EVER).unwrap().unwrap(), Branches::default());
+    branches.note_key(&forest.view());
     branches.read_history(&forest.view());
     assert_eq!(branches.keys, [keys[3], keys[1]]);
 }

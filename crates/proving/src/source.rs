@@ -100,7 +100,7 @@ impl Proving {
             self.tamper.iter_mut().for_each(|tamper| tamper.observe(&view));
             self.shared.clear();
             if self.newest.as_ref().is_none_or(|(_, known)| *known != delegation) {
-                self.branches.note_key(&view, delegation);
+                self.branches.note_key(&view);
             }
             self.branches.read_history(&view);
             (self.end, self.newest) = (view.end(), Some((view, delegation)));

@@ -742,13 +742,17 @@ fn known_issue_so_it_is_to_a_cursor_which_holds_only_its_last_stint() {
     assert_eq!(told_after_lost_restarts(35, true), [], "it lost nothing");
 }
 
+/// The second run follows a fork within one stint, which the exchange has answered by leaving timeline 1 out.
 #[test]
-#[should_panic = "it lost nothing"]
-fn known_issue_one_who_missed_two_recoveries_is_spared_without_the_key_of_the_first() {
-    let fork = Fork::restarted(&[(1024, 40), (2048, 80)], [vec![0..3, 9..12], vec![], vec![80..85, 90..92]]);
-    let mut follower = until(&fork, SHAPES[0], 39);
-    follower.follow(&fork.kept, 100, || 100);
-    assert_eq!(follower.told, [], "it lost nothing");
+fn a_withheld_key_of_a_recovery_looks_like_a_timeline_that_was_left_out() {
+    let [withheld, left_out] = [&[(1024, 40), (2048, 80)][..], &[(2048, 80)]].map(|keys| {
+        let fork = Fork::restarted(keys, [vec![0..3, 9..12], vec![], vec![80..85, 90..92]]);
+        let mut follower = until(&fork, SHAPES[0], 39);
+        follower.follow(&fork.kept, 100, || 100);
+        (follower.told, Vec::from_iter(follower.answers.iter().map(|answer| (answer.clone(), answer.mark()))))
+    });
+    assert_eq!(withheld, left_out);
+    assert_eq!(withheld.0, [(11, None)]);
 }
 
 #[test]
@@ -871,4 +875,20 @@ fn a_stint_that_a_stolen_key_has_signed_is_given_up_for_any_later_key() {
         (0..3).for_each(|_| _ = user.hear(&exchange, query, 20));
         assert_eq!(user.told(), told);
     }
+}
+
+/// Each epoch from 100 to 1,299 follows an election. One history loses those from 1,290 on, and the other none.
+#[test]
+#[ignore = "long"]
+fn a_recording_of_over_a_thousand_elections_verifies_and_shows_a_later_rollback() {
+    let elections = |end| Vec::from_iter((100..end).map(|epoch| epoch..epoch + 1));
+    let [lost, kept] = [elections(1300), [elections(1290), vec![1290..1310; 1]].concat()]
+        .map(|stops| World::signed_by(random::feed(), &[], 1330, 0, &[(1, 0)], &stops));
+    let mut follower = Follower::new(COUNT, 90);
+    follower.follow(&lost, 1305, || 0);
+    let (long, later) = (follower.user.verifier.take_recording(), recorded(&kept, 1290, 1320));
+    assert_eq!(rewrites(&[&long]), []);
+    assert_eq!(rewrites(&[&long, &recorded(&lost, 1306, 1320)]), []);
+    assert_eq!(rewrites(&[&long, &later]), [(Some(1290), 1290)]);
+    assert!(replay(random::feed(), 0, &[later, long].concat()).1.is_err());
 }

@@ -1,4 +1,4 @@
-//! Copies [brinks](tickproof_forest::Archive::keep_brink) and old heads to new members and to backups. A member vouches for
+//! Copies [brinks](tickproof_forest::Archive::keep_brink), old heads and the keys of recoveries to new members and to backups. A member vouches for
 //! each that it holds, so they come only from another member, over an authenticated link.
 
 use std::collections::BTreeMap;
@@ -9,6 +9,7 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
+use tickproof_core::codec::Encoded;
 use tickproof_core::{Digest, Epoch};
 use tickproof_forest::View;
 use tokio::task::spawn_blocking;
@@ -33,6 +34,8 @@ pub(crate) enum Wanted {
     ListOfHeads,
     /// The one that starts with this page.
     Heads(u64),
+    /// The [keys that have started timelines](View::read_branches).
+    Branches,
 }
 
 /// The contents of what is wanted of this node.
@@ -45,6 +48,7 @@ pub(crate) async fn lend(outlet: &Outlet, wanted: Wanted) -> Result<Option<Bytes
                 .filter(|last| *last < end && !held.contains(last))
                 .find_map(|last| view.archive().export_brink(last))
         }
+        Wanted::Branches => Some(view.read_branches().to_bytes()),
         Wanted::ListOfHeads => postcard::to_stdvec(&view.archive().old_heads()).ok(),
         Wanted::Heads(first_page) => Some(view.archive().export_old_heads(first_page)),
     };
@@ -62,9 +66,19 @@ impl Lender for Peer {
     }
 }
 
-/// Stores the brinks and the old heads that a `member` has, and says whether it has answered.
+/// Stores the brinks, the old heads and the keys that a `member` has, and says whether it has answered.
 pub(crate) async fn copy(view: &Arc<View>, member: &mut impl Lender) -> Result<bool> {
-    Ok(copy_brinks(view, member).await? && copy_old_heads(view, member).await?)
+    Ok(copy_brinks(view, member).await?
+        && copy_old_heads(view, member).await?
+        && copy_branches(view, member).await?)
+}
+
+async fn copy_branches(view: &Arc<View>, member: &mut impl Lender) -> Result<bool> {
+    let Ok(Some(keys)) = member.borrow(Wanted::Branches).await else { return Ok(false) };
+    let archive = view.archive().clone();
+    archive.merge_branches(&Vec::from_bytes(&keys)?);
+    spawn_blocking(move || archive.store_branches()).await?.context("cannot store the keys of recoveries")?;
+    Ok(true)
 }
 
 async fn copy_old_heads(view: &Arc<View>, member: &mut impl Lender) -> Result<bool> {

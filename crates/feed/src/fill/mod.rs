@@ -2,11 +2,13 @@
 
 mod brinks;
 mod fetch;
+mod old_heads;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
 use std::sync::Arc;
 
+use futures_util::future::{OptionFuture, join};
 use parking_lot::Mutex;
 use rangemap::RangeSet;
 use tickproof_core::{MS, Nanos, SECOND};
@@ -94,7 +96,13 @@ impl Filler {
         let work = Arc::new(Work::default());
         work.state.lock().takes_oldest = node.is_archive();
         *node.filling.lock() = Arc::downgrade(&work);
-        Self { task: runtime.spawn(run(node, work.clone(), sources, on_filled)).abort_handle(), work }
+        // Listed relays keep too little to be worth asking.
+        let own = Vec::from_iter(sources.iter().filter(|source| !source.spare).map(Source::address));
+        let learning = OptionFuture::from(node.is_member().then(|| old_heads::learn(node.clone(), own)));
+        Self {
+            task: runtime.spawn(join(run(node, work.clone(), sources, on_filled), learning)).abort_handle(),
+            work,
+        }
     }
 
     /// Fetches `id` before the rest.

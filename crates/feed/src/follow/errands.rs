@@ -10,6 +10,7 @@ use tickproof_forest::{Checkpoint, ForestError, Kept, PAGE_EPOCHS, SignedEpoch, 
 use tokio::sync::{Mutex, oneshot};
 use tokio::time::timeout;
 
+use super::branches;
 use super::context::{Context, Done};
 use super::motion;
 use super::rebuild::{Job, Jump, Refused};
@@ -104,6 +105,10 @@ async fn try_jump(
     {
         return Ok(None);
     }
+    let branches = match checkpoint.timeline().0 {
+        0 => Vec::new(),
+        _ => branches::fetch(&context.node, &context.sources[from]).await,
+    };
     let announced = || context.progress.announced.load(Relaxed);
     let before = announced();
     motion::allow(context, Epoch(checkpoint.epoch().0.saturating_add(1))).await;
@@ -112,7 +117,7 @@ async fn try_jump(
         return Box::pin(try_jump(context, from, jobs, oldest, held)).await;
     }
     let ((done, jumped), jobs) = (oneshot::channel(), jobs.lock().await);
-    let _ = jobs.send(Job::Jump(Jump { checkpoint, is_given_up: held.is_none() }, done));
+    let _ = jobs.send(Job::Jump(Jump { checkpoint, branches, is_given_up: held.is_none() }, done));
     match jumped.await {
         Ok(Ok(view)) => {
             if let Some(held) = held.filter(|_| shown == Shown::Lost) {

@@ -1,5 +1,6 @@
 //! The upstream side of a relay: the sockets, tasks and threads around a [`Receiver`].
 
+mod branches;
 mod chained;
 mod context;
 mod driver;
@@ -212,6 +213,7 @@ impl Follower {
             server.live.handle().spawn(witness::tell_synced(context.clone(), keeper.clone()));
         }
         history.spawn(successors::keep(context.clone(), dir, members));
+        history.spawn(branches::follow(context.clone()));
         is_own.then(|| history.spawn(kept::follow(context.clone())));
         if !follows_file {
             history.spawn(chained::watch(context.clone()));

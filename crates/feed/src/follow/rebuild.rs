@@ -5,7 +5,7 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 use std::{io, thread};
 
-use tickproof_core::{Epoch, Keyring};
+use tickproof_core::{Delegation, Epoch, Keyring};
 use tickproof_forest::{Checkpoint, Forest, ForestError, Quoting, SignedBody, SignedEpoch, View};
 use tokio::sync::oneshot;
 
@@ -25,6 +25,8 @@ pub(super) enum Job {
 
 pub(super) struct Jump {
     pub checkpoint: Checkpoint,
+    /// What its source gives as the keys that have started timelines.
+    pub branches: Vec<Delegation>,
     /// Whether the relay knows that its last epoch, if it has any, is not of any later timeline.
     pub is_given_up: bool,
 }
@@ -120,7 +122,12 @@ impl Worker {
         }
     }
 
-    fn jump(&mut self, Jump { checkpoint, is_given_up }: Jump, is_stuck: bool) -> Result<Arc<View>, Refused> {
+    fn jump(
+        &mut self,
+        Jump { checkpoint, branches, is_given_up }: Jump,
+        is_stuck: bool,
+    ) -> Result<Arc<View>, Refused> {
+        self.forest.archive().merge_branches(&branches);
         // A checkpoint that fails must not retire a key.
         let (own, mut keyring) = (self.forest.view(), self.keyring.clone());
         if checkpoint.epoch() < own.end() && !is_stuck {

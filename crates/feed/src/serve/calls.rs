@@ -178,6 +178,13 @@ pub(super) async fn serve(
                 let read = move |view: &View| data(view.archive().export_brink(last).ok_or(Lack::Missing)?);
                 _ = call.give(Bulk::File, read).await?
             }
+            Request::Branches => {
+                _ = call.give(Bulk::Epoch, |view| Ok(Reply::Branches(view.read_branches()))).await?
+            }
+            Request::Heads(first) => {
+                let pages = first..first.saturating_add(wire::HEADS_PAGES);
+                _ = call.give(Bulk::File, move |view| data(view.archive().export_heads(pages))).await?
+            }
             Request::Kept => {
                 call.reply(Reply::Kept(kept(node).filter(|_| caller.is_own()).map(Box::new))).await?
             }

@@ -47,6 +47,7 @@ pub(super) fn is_public(request: &Request) -> bool {
             | Testify(_)
             | Archive
             | Kept
+            | Branches
             | Holdings(..)
     )
 }

@@ -26,6 +26,8 @@ pub const MAX_REQUEST_BYTES: usize = 4096;
 pub const MAX_LIST_BYTES: usize = RelayList::MAX_BYTES + 16;
 /// The most roots in one [`Request::Nonces`].
 pub const MAX_ROOTS: usize = 64;
+/// The pages of one [`Request::Heads`].
+pub const HEADS_PAGES: u64 = 32;
 
 /// From a follower to a server.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -80,6 +82,10 @@ pub enum Request {
     Vouches(Vec<Head>),
     /// Calls for the brink that ends with this epoch.
     Brink(Epoch),
+    /// Calls for the keys that have started timelines.
+    Branches,
+    /// Calls for the heads of [`HEADS_PAGES`] pages from this one on, as far as the server holds them.
+    Heads(u64),
 }
 
 /// Who is connecting, and what for.
@@ -159,6 +165,8 @@ pub enum Reply {
     Holdings(Box<SignedHoldings>),
     /// Answers [`Request::Vouches`].
     Vouches(Vec<Vouch>),
+    /// Answers [`Request::Branches`].
+    Branches(Vec<Delegation>),
 }
 
 /// How the archive is doing, beyond what its [`Report`] says.
@@ -241,11 +249,12 @@ variants!(Request: 0 Hello(hello), 1 Answer(answer), 2 Receipt(receipt), 3 Follo
     5 Nonces(roots), 6 Relays(list), 7 Checkpoint, 8 File(id), 9 Report, 10 Epochs(range),
     11 Revocations(revocations), 12 Upstreams, 13 FinalReport, 14 Lineup(lineup), 20 Archive, 22 Edge(run),
     26 Holds(head), 40 Synced(synced), 41 Stored(epoch), 43 Testify(challenge), 50 Kept, 51 Holdings(end, challenge),
-    60 Vouches(brought), 61 Brink(last));
+    60 Vouches(brought), 61 Brink(last), 62 Branches, 63 Heads(page));
 variants!(Reply: 0 Refused(refusal), 1 Challenge(challenge), 2 Welcome(welcome), 3 Beat(beat), 4 Sent(label),
     5 Epoch(label, packed), 6 Time(time), 7 NoSlot, 8 Data(packed), 9 Lacking(lack), 10 Report(report), 11 Part(packed),
     12 Revocations(revocations), 13 Upstreams(addresses), 14 Lineup(lineup), 20 Archive(state), 22 Edge(edge),
-    40 Noted, 41 Stored(stored), 43 Testimony(testimony), 50 Kept(word), 51 Holdings(holdings), 60 Vouches(vouches));
+    40 Noted, 41 Stored(stored), 43 Testimony(testimony), 50 Kept(word), 51 Holdings(holdings), 60 Vouches(vouches),
+    62 Branches(keys));
 variants!(Refusal: 0 OtherFeed, 1 Full, 2 Itself, 3 Version, 4 Replaced, 5 Closed);
 variants!(Lack: 0 Expired, 1 Missing, 2 Busy);
 fields!(ArchiveState: synced_end, has_all_that_is_left);

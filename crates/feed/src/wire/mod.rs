@@ -27,8 +27,8 @@ pub use extensions::HelloExtensions;
 pub use kept::{Holdings, Keepers, SignedHoldings, SignedKept};
 pub use lineup::{Lineup, Place, Seat, SignedLineup};
 pub use messages::{
-    ArchiveState, Beat, Hello, Lack, MAX_LIST_BYTES, MAX_REQUEST_BYTES, MAX_ROOTS, Refusal, Reply, Request,
-    Time, Welcome,
+    ArchiveState, Beat, HEADS_PAGES, Hello, Lack, MAX_LIST_BYTES, MAX_REQUEST_BYTES, MAX_ROOTS, Refusal,
+    Reply, Request, Time, Welcome,
 };
 pub use parcel::{
     Assembly, Label, MAX_EPOCH_BYTES, MAX_REST_BYTES, Packed, Parcel, Piece, Portion, Signed, pack, unpack,

@@ -283,14 +283,7 @@ fn after_a_restart_it_shows_no_head_whose_epochs_have_not_fitted() {
 
 #[test]
 fn it_proves_the_time_before_a_gap_that_the_members_have_deleted() {
-    let exchange =
-        Exchange::new(1, Limits::EXCHANGE, Market { retention: SHORT, ..Market::SMALL }, Vec::new());
-    exchange.view().archive().keep(&exchange.view(), Kept { page: 12, owed: u64::MAX });
-    let relay = certified(&exchange, TempDir::new().unwrap());
-    for _ in 0..12 {
-        exchange.advance(PAGE_EPOCHS);
-        relay.passes(&exchange, 0);
-    }
+    let (exchange, relay) = with_deleted_pages();
     let (view, gap) = (relay.view(), [Kind::Page, Kind::Trades].map(|kind| FileId { kind, page: 3 }));
     eventually("the member has deleted that head", || {
         exchange.view().epoch(Epoch(3 * PAGE_EPOCHS - 1)).is_err()
@@ -317,4 +310,62 @@ fn it_replays_to_the_head_before_damage_that_the_members_share() {
     let end = |due| relay.follower.before_gap(&relay.view(), Epoch(due), gap[0]).map(|view| view.end().0);
     eventually("it has the view before the gap", || end(20) == Ok(3 * PAGE_EPOCHS));
     assert_eq!(end(3 * PAGE_EPOCHS), Err(Prospect::Gone));
+}
+
+/// An archive with twelve pages, of which the members have deleted most. Its only milestone is from before page 5.
+fn with_deleted_pages() -> (Exchange, Relay) {
+    let exchange =
+        Exchange::new(1, Limits::EXCHANGE, Market { retention: SHORT, ..Market::SMALL }, Vec::new());
+    exchange.view().archive().keep(&exchange.view(), Kept { page: 12, owed: u64::MAX });
+    let relay = certified(&exchange, TempDir::new().unwrap());
+    for page in 0..12 {
+        exchange.advance(PAGE_EPOCHS);
+        relay.passes(&exchange, 0);
+        let is_milestone = |entry: DirEntry| entry.path().extension().is_some_and(|it| it == "milestone");
+        eventually("it has a milestone", || {
+            page < 3 || fs::read_dir(relay.dir()).unwrap().flatten().any(is_milestone)
+        });
+    }
+    eventually("the member has deleted them", || exchange.view().epoch(Epoch(7 * PAGE_EPOCHS)).is_err());
+    (exchange, relay)
+}
+
+#[test]
+fn it_proves_the_time_before_a_gap_whose_heads_an_earlier_release_has_deleted() {
+    let (exchange, relay) = with_deleted_pages();
+    let (member, view) = (exchange.view(), relay.view());
+    // That release kept no fingerprints.
+    fs::remove_file(exchange.forest_dir().join(format!("{:012}.heads", 0))).unwrap();
+    let _filler = exchange.fill_from(&relay.address);
+    eventually("the member has learnt them", || !member.archive().export_old_heads(0).is_empty());
+    let gap = [Kind::Page, Kind::Trades].map(|kind| FileId { kind, page: 3 });
+    gap.iter().for_each(|id| damage(view.archive(), *id));
+    let end = || relay.follower.before_gap(&view, Epoch(20), gap[0]).map(|view| view.end().0);
+    eventually("it has the view before the gap", || end() == Ok(3 * PAGE_EPOCHS));
+}
+
+/// What the archive comes to for a query that is due in page `due`, once the trades of page 5 and both files of page 7 are damaged.
+fn with_two_places_of_damage(due: u64) -> Result<u64, Prospect> {
+    let (exchange, relay) = with_deleted_pages();
+    let (view, gone) = (relay.view(), FileId { kind: Kind::Page, page: 7 });
+    exchange.view().archive().set_aside(gone);
+    let trades = [5, 7].map(|page| FileId { kind: Kind::Trades, page });
+    trades.into_iter().chain([gone]).for_each(|id| damage(view.archive(), id));
+    let mut end = Err(Prospect::Coming);
+    eventually("it is settled", || {
+        end = relay.follower.before_gap(&view, Epoch(due * PAGE_EPOCHS), gone).map(|view| view.end().0);
+        matches!(end, Ok(_) | Err(Prospect::Gone))
+    });
+    end
+}
+
+#[test]
+fn it_proves_the_time_before_two_places_of_damage_in_one_pack() {
+    assert_eq!(with_two_places_of_damage(1), Ok(5 * PAGE_EPOCHS));
+}
+
+#[test]
+#[should_panic = "it holds those pages"]
+fn known_issue_it_proves_the_time_between_them() {
+    assert_eq!(with_two_places_of_damage(6), Ok(7 * PAGE_EPOCHS), "it holds those pages");
 }

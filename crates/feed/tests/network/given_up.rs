@@ -57,3 +57,31 @@ fn after_a_rollback_it_keeps_its_history_although_its_last_epoch_has_expired_ups
     eventually("it reports both", || relay.follower.ready().is_err_and(|why| why.contains("two histories")));
     assert_eq!(relay.view().head(), lost.view().head());
 }
+
+#[test]
+fn a_relay_has_the_keys_of_recoveries_whose_trades_had_expired_when_it_started() {
+    let market = Market { retention: SHORT, ..Market::SMALL };
+    let exchange = Exchange::of(Digest(rand::random()), 1, Limits::EXCHANGE, market, Vec::new());
+    exchange.advance(BRANCH);
+    for _ in 0..2 {
+        exchange.resume(true);
+        exchange.advance(15 * PAGE_EPOCHS);
+    }
+    eventually("the first recovery has expired", || exchange.view().epoch(Epoch(BRANCH)).is_err());
+    let firsts =
+        |relay: &Relay| Vec::from_iter(relay.view().archive().branches().iter().map(|key| key.first.0));
+    exchange.run(true);
+    let relay = Relay::of(&exchange, &[]);
+    relay.passes(&exchange, 0);
+    assert_eq!(firsts(&relay), [BRANCH + 15 * PAGE_EPOCHS, BRANCH], "before it serves anybody");
+
+    relay.passes(&exchange, PAGE_EPOCHS);
+    let relay = Relay::in_folder(&exchange, &[&listener().1], relay.stop());
+    assert_eq!(firsts(&relay).len(), 2, "after a restart with no upstream");
+
+    // Release 0.5.0 stored no keys.
+    let dir = relay.stop();
+    std::fs::remove_file(dir.path().join("branches")).unwrap();
+    let relay = Relay::in_folder(&exchange, &[], dir);
+    eventually("it has asked", || firsts(&relay).len() == 2);
+}

@@ -52,6 +52,7 @@ pub struct Archive {
     /// The kernel tells only one of two syncs of a failure, so each is noted before the next begins.
     syncing: Mutex<()>,
     pub(super) storing_lineage: Mutex<()>,
+    pub(super) branches: Mutex<super::branches::Branches>,
     pub(super) noted: Mutex<super::old_heads::Noted>,
     /// How many cuts the shelf has.
     pub(crate) cuts: AtomicUsize,
@@ -92,6 +93,7 @@ impl Archive {
             expiry: Mutex::default(),
             syncing: Mutex::default(),
             storing_lineage: Mutex::default(),
+            branches: Mutex::default(),
             noted: Mutex::default(),
             cuts: AtomicUsize::new(0),
             heads: Mutex::default(),
@@ -106,6 +108,7 @@ impl Archive {
         archive.load_lineage()?;
         archive.load_kept()?;
         archive.load_outages();
+        archive.load_branches();
         Ok(Arc::new(archive))
     }
 
@@ -425,6 +428,7 @@ impl Archive {
     /// Makes files that were written durable, and then frees their earlier copies.
     pub(super) fn sync(&self, ids: &[FileId]) -> io::Result<()> {
         self.cover_lineage(None)?;
+        self.store_branches()?;
         self.sync_packs(ids)?;
         self.settle_lineage(ids)?;
         let replaced = self.shelf.lock().supersede(ids);

@@ -3,7 +3,7 @@
 //! No later head leads to the trades before a gap. The brink's own head does, once a member [vouches](Vouch) for it.
 //! Brinks never expire, and there is about one for each recovery.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
@@ -73,12 +73,17 @@ impl View {
     /// The last head before each gap in its files.
     pub fn heads_before_gaps(&self) -> Vec<Head> {
         let missing = self.archive.missing_runs(self);
-        let before_gap = missing.iter().filter(|run| run.start.kind == Kind::Page).filter_map(|run| {
-            let trades = Kind::Trades.run(run.start.page.checked_sub(1)?..run.start.page).start;
+        let gaps = missing.iter().filter(|run| run.start.kind == Kind::Page).flat_map(|run| {
+            let trades = Kind::Trades.run(run.start.page.saturating_sub(1)..run.start.page).start;
             let page = missing.get(&trades).unwrap_or(run).start.page;
-            Some(self.epoch(Epoch((page * PAGE_EPOCHS).checked_sub(1)?)).ok()?.head.head)
+            // A replay to there stops at any earlier trades that are missing.
+            let replayed = self.archive.last_milestone(page).map(|first| Kind::Trades.run(first..page));
+            let stop = replayed.filter(|it| !it.is_empty()).and_then(|it| missing.overlapping(it).next());
+            stop.map(|run| run.start.page).into_iter().chain([page])
         });
-        before_gap.collect()
+        let before =
+            |page: u64| Some(self.epoch(Epoch((page * PAGE_EPOCHS).checked_sub(1)?)).ok()?.head.head);
+        BTreeSet::from_iter(gaps).into_iter().filter_map(before).collect()
     }
 
     /// A member's word for the head of each brink of this view's history, for the last head before each gap in its files, and

@@ -52,6 +52,12 @@ impl Archive {
         pages.into_iter().rev().filter_map(|page| self.read_checkpoint_in(&name(page)).ok()?)
     }
 
+    /// The page from which a replay that ends before `page` starts, if it keeps milestones.
+    pub(super) fn last_milestone(&self, page: u64) -> Option<u64> {
+        let shelf = self.shelf.lock();
+        shelf.keeps_milestones.then(|| shelf.milestones.range(..page).next_back().copied().unwrap_or(0))
+    }
+
     pub(crate) fn has_milestones(&self) -> bool {
         !self.shelf.lock().milestones.is_empty()
     }

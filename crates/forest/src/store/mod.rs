@@ -2,6 +2,7 @@
 
 mod archive;
 mod blocks;
+mod branches;
 mod brinks;
 mod damage;
 mod expiry;

@@ -3,16 +3,20 @@
 //! A gap can open in the archive long after the members have deleted the head before it. The archive still has that head, but
 //! its word and a retired key's signature must not make a result. By the fingerprint a member knows the head for its own, and
 //! can [vouch](View::vouches) for it. They never expire.
+//!
+//! Release 0.5.0 kept none. So a member [learns](View::learn_old_heads) those from the archive, while hashes still link them to its own.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::ops::Range;
 
 use rangemap::RangeSet;
-use tickproof_core::{Digest, Epoch, Feed, Head, Lineage, Tag};
+use tickproof_core::codec::{Encoded, Reader};
+use tickproof_core::{Details, Digest, Epoch, Feed, Head, Lineage, Tag};
 
 use super::pack::PACK_PAGES;
 use super::{Archive, Kind, blocks};
-use crate::{PAGE_EPOCHS, View};
+use crate::{ForestError, PAGE_EPOCHS, View};
 
 const SUFFIX: &str = ".heads";
 /// How many packs are read at one time, so that a long backlog does not hold up new pages.
@@ -59,9 +63,59 @@ impl View {
             self.epoch(head.epoch).map_or_else(|_| is_noted(print), |held| held.head.head == *head)
         })
     }
+
+    /// The pages of the newest pack before page `end` for which it lacks fingerprints and has a head that may lead to them.
+    pub fn pages_without_old_heads(&self, end: u64) -> Option<Range<u64>> {
+        let count = |first| self.archive.export_old_heads(first).as_chunks::<32>().0.len() as u64;
+        let may_learn = |first: &u64| {
+            let (own, next) = (count(*first), first + PACK_PAGES);
+            own < PACK_PAGES && (own > 0 || next >= self.archive.oldest(Kind::Trades) || count(next) > 0)
+        };
+        let first = (0..end.div_ceil(PACK_PAGES)).rev().map(|pack| pack * PACK_PAGES).find(may_learn)?;
+        Some(first..end.min(first + PACK_PAGES))
+    }
+
+    /// Stores the fingerprints of the pages before `end` among another node's untrusted [`heads`](Archive::export_heads), where hashes
+    /// link them to a head that it knows. Returns how many pages those are.
+    pub fn learn_old_heads(&self, heads: &[u8], end: u64) -> Result<u64, ForestError> {
+        let (reader, mut all) = (&mut Reader::new(heads), Vec::new());
+        while !reader.is_empty() {
+            all.push((Head::decode(reader)?, Details::decode(reader)?));
+        }
+        let (mut expected, mut prints) = (None, BTreeMap::<u64, BTreeSet<_>>::new());
+        for (head, details) in all.iter().rev().filter(|(head, _)| head.epoch < self.end()) {
+            let (page, ends_page) =
+                (head.epoch.0 / PAGE_EPOCHS, head.epoch.next().0.is_multiple_of(PAGE_EPOCHS));
+            let is_own = expected == Some(head.digest(self.feed())) || ends_page && self.knows(head);
+            expected = (is_own && details.digest() == head.details).then_some(details.previous);
+            if is_own && ends_page && page < end {
+                prints.entry(first_of_pack(page)).or_default().extend(fingerprint(
+                    self.feed(),
+                    head,
+                    self.lineage(),
+                ));
+            }
+        }
+        for (first, prints) in &prints {
+            self.archive.merge_old_heads(*first, &Vec::from_iter(prints.iter().flatten().copied()))?;
+        }
+        Ok(prints.values().map(|prints| prints.len() as u64).sum())
+    }
 }
 
 impl Archive {
+    /// The head and the details of each epoch in those of `pages` whose trades it holds.
+    pub fn export_heads(&self, pages: Range<u64>) -> Vec<u8> {
+        let mut out = Vec::new();
+        for file in pages.filter_map(|page| self.open_trades_file(page).ok()) {
+            for (head, details) in (0..PAGE_EPOCHS).filter_map(|epoch| file.front(epoch).ok()) {
+                head.encode(&mut out);
+                details.encode(&mut out);
+            }
+        }
+        out
+    }
+
     /// Stores the last heads of the pages that are about to be deleted, with the rest of their packs. Says whether that is
     /// done, or needs another call.
     pub(super) fn note_old_heads(&self) -> bool {

@@ -99,7 +99,7 @@ impl TradesFile {
         self.front(PAGE_EPOCHS - 1).map(|(head, _)| head)
     }
 
-    fn front(&self, epoch: u64) -> io::Result<(Head, Details)> {
+    pub(super) fn front(&self, epoch: u64) -> io::Result<(Head, Details)> {
         let [start, body, _] = self.edges(epoch);
         let front = SignedEpoch::read_front(&mut Reader::new(&self.blocks.read(start..body)?));
         front.map(|(_, signed, details)| (signed.head, details)).map_err(damaged)

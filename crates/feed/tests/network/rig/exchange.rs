@@ -11,7 +11,7 @@ use rand::{Rng, SeedableRng};
 use tempfile::TempDir;
 use tickproof_core::*;
 use tickproof_feed::wire::Keepers;
-use tickproof_feed::{Credentials, Holder, Limits, Server};
+use tickproof_feed::{Credentials, Filler, Holder, Limits, Server};
 use tickproof_forest::{Batch, Forest, Kept, Retention, View};
 use tickproof_ops::Registry;
 
@@ -35,7 +35,7 @@ pub struct Exchange {
     pub root: RootKey,
     inner: Arc<Inner>,
     clock: Option<thread::JoinHandle<()>>,
-    _dir: TempDir,
+    dir: TempDir,
 }
 
 struct Inner {
@@ -95,7 +95,7 @@ impl Exchange {
                 thread::sleep(due.saturating_duration_since(Instant::now()));
             }
         });
-        Self { file, root, inner, clock: Some(clock), _dir: dir }
+        Self { file, root, inner, clock: Some(clock), dir }
     }
 
     /// A running exchange with a small market and no listed relays.
@@ -160,6 +160,15 @@ impl Exchange {
     pub fn keep(&self, kept: Kept, witnesses: &[&str]) {
         let keepers = Keepers { kept, witnesses: witnesses.iter().map(|it| it.to_string()).collect() };
         self.inner.nodes.lock().iter().flatten().for_each(|(server, _)| server.set_keepers(keepers.clone()));
+    }
+
+    /// Has its first node fetch what it lacks from `source`, as a member does from the archive.
+    pub fn fill_from(&self, source: &str) -> Filler {
+        self.inner.nodes.lock()[0].as_ref().unwrap().0.fill(vec![source.into()], Vec::new())
+    }
+
+    pub fn forest_dir(&self) -> std::path::PathBuf {
+        self.dir.path().join("forest")
     }
 
     pub fn kill(&self, node: usize) {
