@@ -12,6 +12,28 @@ pub(crate) fn rank(bits: u128, index: usize) -> usize {
     (bits & ((1 << index) - 1)).count_ones() as usize
 }
 
+/// The `items` by their rising `number`s. Equal ones keep their order.
+pub(crate) fn sorted_by_number<'a, T>(
+    items: impl IntoIterator<Item = &'a T>,
+    number: impl Fn(&T) -> u32,
+) -> Vec<&'a T> {
+    const DIGIT_BITS: u32 = 8;
+    let mut items = Vec::from_iter(items.into_iter().map(|item| (number(item), item)));
+    let (all, mut room) = (items.iter().fold(0, |all, (number, _)| all | number), items.clone());
+    // Lanes, places and rows are small numbers, and two passes by digit take a third of the time of comparing.
+    for shift in (0..u32::BITS - all.leading_zeros()).step_by(DIGIT_BITS as usize) {
+        let (digit, mut starts) = (|number: u32| usize::from((number >> shift) as u8), [0; 1 << DIGIT_BITS]);
+        items.iter().for_each(|(number, _)| starts[digit(*number)] += 1);
+        starts.iter_mut().fold(0, |start, count| start + std::mem::replace(count, start));
+        for item in &items {
+            let start = &mut starts[digit(item.0)];
+            (room[*start], *start) = (*item, *start + 1);
+        }
+        std::mem::swap(&mut items, &mut room);
+    }
+    items.into_iter().map(|(_, item)| item).collect()
+}
+
 /// The greatest common divisor.
 pub(crate) fn gcd(mut a: u64, mut b: u64) -> u64 {
     while b != 0 {

@@ -51,10 +51,15 @@ impl Unit {
         (multiple >> self.power).wrapping_mul(self.inverse)
     }
 
+    #[inline]
+    pub fn divides(self, value: u64) -> bool {
+        value.wrapping_mul(self.inverse as u64).rotate_right(self.power.into()) <= self.most
+    }
+
     /// Becomes the largest unit, of at most its own size, that divides `value`.
     #[inline]
     pub fn fit(&mut self, value: u64) {
-        while value.wrapping_mul(self.inverse as u64).rotate_right(self.power.into()) > self.most {
+        while !self.divides(value) {
             *self = Self::new(self.power - 1);
         }
     }

@@ -19,10 +19,14 @@ use tickproof_core::{Digest, Epoch, Format, Hasher, Tag, Word, format1};
 
 pub(crate) use self::memo::{Memo, Piece};
 pub(crate) use self::table::Table;
+use self::table::{ROWS_AHEAD, Spare};
 use self::tiles::{Tile, Tiles, waiting_heights};
 pub(crate) use self::tiles::{tiles_before, tiles_ending};
 pub(crate) use self::tree::{Item, leaf};
 use crate::Tree;
+use crate::fetch::fetch;
+use crate::hashes::column_digests;
+use crate::integers::sorted_by_number;
 use crate::names::Names;
 use crate::threads::Threads;
 use crate::write::put_bars;
@@ -76,6 +80,7 @@ pub(crate) struct Market {
     /// The tiles that have ended in it, as stored: against the table at their end.
     pub tiles: Vec<Arc<[u8]>>,
     pub newest: Table,
+    spare: Spare,
     /// The hash chain of that table's names, and the digests of its columns.
     names: Digest,
     columns: Option<[Digest; 3]>,
@@ -91,32 +96,25 @@ impl Market {
         end: u64,
         format: Format,
         names: &Names,
-        (mut traded, word): (Vec<Traded>, Option<Word>),
+        (traded, word): (Vec<Traded>, Option<Word>),
         threads: Threads,
     ) {
-        traded.sort_by_cached_key(|traded| traded.lane);
-        let before = self.newest.clone();
-        self.newest.unshare(traded.len());
-        let rows: Vec<usize> = traded.iter().map(|traded| self.row(traded.lane, format, names)).collect();
-        if !traded.is_empty() {
-            let all = Arc::make_mut(&mut self.newest.rows);
-            for (row, Traded { sums, scale, prices, .. }) in rows.into_iter().zip(&traded) {
-                let close = if format == Format::One { all[row].close } else { prices.close };
-                all[row] =
-                    Totals { sums: all[row].sums.plus(sums), scale: all[row].scale.common(*scale), close };
-            }
-            self.columns = None;
-        }
+        let (by_lane, before) = (sorted_by_number(&traded, |it| it.lane), self.newest.clone());
+        let changed = self.add_rows(&by_lane, format, names);
         let Self { newest, columns, waiting, upgraded, .. } = self;
         let hash_columns = || {
             if format == Format::Two {
-                columns.get_or_insert_with(|| newest.column_digests(threads));
+                columns.get_or_insert_with(|| column_digests(&newest.rows));
             }
         };
-        let end_tiles =
-            || (format == Format::Two).then(|| end_tiles(waiting, end, *upgraded, &traded, newest, threads));
-        let (tiles, (change, ())) =
-            threads.join(end_tiles, || threads.join(|| newest.stored_change(&before, format), hash_columns));
+        let store = || {
+            let change = newest.stored_change_of(&before, &changed, format);
+            (change, (format == Format::Two).then(|| end_tiles(waiting, end, *upgraded, &by_lane, newest, threads)))
+        };
+        let ((change, tiles), ()) = threads.join(store, hash_columns);
+        if !changed.is_empty() {
+            self.spare = Spare::new(before, changed);
+        }
         self.changed_bytes += change.len() as u64;
         self.changes.push(change.into());
 
@@ -128,6 +126,23 @@ impl Market {
         self.open.words.extend(word);
         self.open_tree.update([(self.open.leaves.len(), leaf)]);
         self.open.leaves.push(leaf);
+    }
+
+    /// Adds an epoch's trades, in the order of their lanes, to the newest table. Returns the rising rows that have changed.
+    fn add_rows(&mut self, traded: &[&Traded], format: Format, names: &Names) -> Vec<usize> {
+        if traded.is_empty() {
+            return Vec::new();
+        }
+        self.newest.unshare(&self.spare, traded.len());
+        let rows = Vec::from_iter(traded.iter().map(|it| (self.row(it.lane, format, names), *it)));
+        let (rows, all) = (sorted_by_number(&rows, |(row, _)| *row as u32), Arc::make_mut(&mut self.newest.rows));
+        for (nth, &&(row, Traded { sums, scale, prices, .. })) in rows.iter().enumerate() {
+            rows.get(nth + ROWS_AHEAD).inspect(|(later, _)| fetch(&all[*later]));
+            let close = if format == Format::One { all[row].close } else { prices.close };
+            all[row] = Totals { sums: all[row].sums.plus(sums), scale: all[row].scale.common(*scale), close };
+        }
+        self.columns = None;
+        rows.iter().map(|(row, _)| *row).collect()
     }
 
     fn row(&mut self, lane: u32, format: Format, names: &Names) -> usize {
@@ -149,7 +164,7 @@ impl Market {
             self.open.era,
             end,
             &self.names,
-            self.columns.get_or_insert_with(|| self.newest.column_digests(Threads::NONE)),
+            self.columns.get_or_insert_with(|| column_digests(&self.newest.rows)),
         )
     }
 
@@ -173,7 +188,7 @@ impl Market {
     }
 
     fn start_era(&mut self, end: u64) {
-        (self.first, self.newest, self.names, self.columns) = Default::default();
+        (self.first, self.newest, self.spare, self.names, self.columns) = Default::default();
         (self.open.era, self.open.base, self.changed_bytes) = (end, end / PAGE_EPOCHS, 0);
     }
 
@@ -268,11 +283,11 @@ fn end_tiles(
     waiting: &mut Tiles,
     end: u64,
     upgraded: u64,
-    traded: &[Traded],
+    traded: &[&Traded],
     table: &Table,
     threads: Threads,
 ) -> Vec<(Digest, Arc<[u8]>)> {
-    let bar = |&Traded { lane, prices: Prices { open, high, low, .. }, .. }| Bar { lane, open, high, low };
+    let bar = |&&Traded { lane, prices: Prices { open, high, low, .. }, .. }| Bar { lane, open, high, low };
     let ended = waiting.push(end, traded.iter().map(bar).collect(), threads);
     threads.map(ended.into_iter().enumerate().collect(), |(height, tile)| {
         // A tile that starts before the upgrade lacks those trades, so it is never signed.

@@ -2,18 +2,21 @@
 
 use std::sync::Arc;
 
-use crate::threads::Threads;
-use crate::write::{put_changes, put_difference};
-
+use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tickproof_core::codec::{Malformed, Put, Reader};
-use tickproof_core::proof::table::{column_digest, read_changes};
+use tickproof_core::proof::table::read_changes;
 use tickproof_core::proof::totals::{Depth, Totals};
-use tickproof_core::{Digest, Format, format1};
+use tickproof_core::{Format, format1};
+
+use crate::fetch::fetch;
+use crate::write::{put_changed, put_changes, put_difference};
 
 /// The lanes whose rows are found in a list. Tiles are in the order of lanes, and so read that in order.
 const LISTED_LANES: usize = 1 << 17;
 const NO_ROW: u32 = u32::MAX;
+/// A row is fetched when this many others are still to be changed before it.
+pub(super) const ROWS_AHEAD: usize = 12;
 
 #[derive(Clone, Debug, Default)]
 struct Lanes {
@@ -28,6 +31,19 @@ struct Lanes {
 pub(crate) struct Table {
     lanes: Arc<Lanes>,
     pub rows: Arc<Vec<Totals>>,
+}
+
+/// The rows of the table before the newest, and which of them have changed since. Once no view has them they become those of
+/// the next table, which spares a wide market a copy of megabytes in every epoch.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Spare(Arc<Mutex<Option<Outdated>>>);
+
+type Outdated = (Arc<Vec<Totals>>, Vec<usize>);
+
+impl Spare {
+    pub fn new(before: Table, changed: Vec<usize>) -> Self {
+        Self(Arc::new(Mutex::new(Some((before.rows, changed)))))
+    }
 }
 
 impl Table {
@@ -48,18 +64,18 @@ impl Table {
         self.find(lane).map(|row| &self.rows[row])
     }
 
-    pub fn column_digests(&self, threads: Threads) -> [Digest; 3] {
-        let digests = threads.map(Depth::ALL.into(), |column| column_digest(&self.rows, column));
-        digests.try_into().expect("each column has one")
-    }
-
-    /// Makes the rows its own if so many lanes are `changing`, with room for each of those to be new.
-    pub fn unshare(&mut self, changing: usize) {
-        if changing > 0 {
-            let mut rows = Vec::with_capacity(self.rows.len() + changing);
-            rows.extend_from_slice(&self.rows);
-            self.rows = Arc::new(rows);
+    /// Makes the rows its own, with room for so many new ones. The `spare` must be this table's, if it holds any.
+    pub(super) fn unshare(&mut self, spare: &Spare, room: usize) {
+        let spare = spare.0.lock().take().and_then(|(rows, changed)| Some((Arc::into_inner(rows)?, changed)));
+        let ((mut rows, changed), own) = (spare.unwrap_or_default(), &self.rows[..]);
+        let changed = &changed[..changed.partition_point(|row| *row < rows.len())];
+        for (nth, &row) in changed.iter().enumerate() {
+            changed.get(nth + ROWS_AHEAD).into_iter().for_each(|later| _ = [&rows[*later], &own[*later]].map(fetch));
+            rows[row] = own[row];
         }
+        rows.reserve(own.len() + room - rows.len());
+        rows.extend_from_slice(&own[rows.len()..]);
+        self.rows = Arc::new(rows);
     }
 
     /// Gives a lane the next row, and returns that.
@@ -78,13 +94,22 @@ impl Table {
 
     /// What a file holds to turn the earlier table `old` into this one. In format 2 it is empty if they are the same.
     pub fn stored_change(&self, old: &Self, format: Format) -> Vec<u8> {
+        self.stored(old, format, |out| put_changes(&old.rows, &self.rows, Depth::Turnover, out))
+    }
+
+    /// The same, given the rising rows that have `changed` or are new.
+    pub(super) fn stored_change_of(&self, old: &Self, changed: &[usize], format: Format) -> Vec<u8> {
+        self.stored(old, format, |out| put_changed(&old.rows, &self.rows, changed, out))
+    }
+
+    fn stored(&self, old: &Self, format: Format, put_rows: impl FnOnce(&mut Vec<u8>)) -> Vec<u8> {
         let mut out = Vec::new();
         if format == Format::One {
             put_difference(&old.rows, &self.rows, &mut out);
         } else if !self.rows.is_empty() && !Arc::ptr_eq(&self.rows, &old.rows) {
             out.put_varint((self.rows.len() - old.rows.len()) as u64);
             self.lanes()[old.rows.len()..].iter().for_each(|lane| out.put_varint((*lane).into()));
-            put_changes(&old.rows, &self.rows, Depth::Turnover, &mut out);
+            put_rows(&mut out);
         }
         out
     }

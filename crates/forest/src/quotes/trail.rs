@@ -12,6 +12,7 @@ use tickproof_core::proof::quote::{Bar, HORIZONS, LONGEST_HORIZON};
 use tickproof_core::proof::totals::Totals;
 
 use crate::fetch::fetch_all;
+use crate::integers::sorted_by_number;
 
 /// The epochs of a *stretch*. Each horizon but the first is a whole number of them.
 const STRETCH_EPOCHS: usize = HORIZONS[1] as usize;
@@ -67,9 +68,8 @@ pub(crate) struct Trail {
 impl Trail {
     /// Adds an epoch.
     pub fn push<'a>(&mut self, traded: impl Iterator<Item = &'a Trading>, renamed: Vec<(u32, u32)>) {
-        let mut order = Vec::from_iter(traded.map(|it| (it.lane, it)));
-        order.sort_unstable_by_key(|(lane, _)| *lane);
-        let sorted = order.iter().map(|(_, it)| *it);
+        let order = sorted_by_number(traded, |it| it.lane);
+        let sorted = order.iter().copied();
         let own = sorted.clone().map(
             |&Trading { lane, prices: Prices { open, high, low, .. }, before, .. }| Move {
                 lane,

@@ -9,6 +9,7 @@ use tickproof_core::proof::tile::{Bar, Steps};
 use tickproof_core::proof::totals::Totals;
 
 use super::stats::put_steps;
+use crate::unit::Unit;
 
 /// About what a row takes in a column.
 const ROW_BYTES: usize = 5;
@@ -90,12 +91,11 @@ pub fn put_bars<'a>(bars: &[Bar], table: impl Fn(u32) -> Option<&'a Totals>, out
     // Rows lie all over a large table, so all are read first, where their cache misses overlap.
     let bases = Vec::from_iter(bars.iter().map(|bar| table(bar.lane).map(|row| (row.close, row.scale))));
     for (&Bar { lane, open, high, low }, base) in bars.iter().zip(bases) {
-        let base = base.map(|(close, scale)| (close, scale.price_unit()));
-        let base = base.filter(|(_, unit)| [open, high, low].iter().all(|price| price.0 % unit == 0));
-        let (close, unit) = base.unwrap_or((Price(0), 1));
-        let [high, open] =
-            [high, open].map(|price| (price.0.abs_diff(low.0) / unit.cast_unsigned()).cast_signed());
-        let low = (low.0 / unit).wrapping_sub(close.0 / unit);
+        let base = base.map(|(close, scale)| (close, Unit::of(scale)[0]));
+        let base = base.filter(|(_, unit)| [open, high, low].iter().all(|it| unit.divides(it.0.unsigned_abs())));
+        let (close, unit) = base.unwrap_or((Price(0), Unit::new(0)));
+        let [high, open] = [high, open].map(|price| unit.count(price.0.abs_diff(low.0)).cast_signed());
+        let low = unit.count_signed(low.0).wrapping_sub(unit.count_signed(close.0));
         Steps { is_in_billionths: base.is_none(), low, high, open }.put((lane - next).into(), out);
         next = lane + 1;
     }

@@ -22,6 +22,16 @@ pub fn put_changes(old: &[Totals], new: &[Totals], depth: Depth, out: &mut Vec<u
     );
 }
 
+/// The same in every column, given the rising rows that have `changed` or are new.
+pub(crate) fn put_changed(old: &[Totals], new: &[Totals], changed: &[usize], out: &mut Vec<u8>) {
+    let mut next = 0;
+    for &row in changed {
+        put_idle((row - std::mem::replace(&mut next, row + 1)) as u64, out);
+        put_change(&new[row], old.get(row).unwrap_or(&Totals::ZERO), Depth::Turnover, out);
+    }
+    put_idle((new.len() - next) as u64, out);
+}
+
 /// The same for their last prices and scales alone.
 pub(crate) fn put_price_changes(old: &[Totals], new: &[Totals], out: &mut Vec<u8>) {
     let put = |old: &Totals, new: &Totals, out: &mut Vec<u8>| {
