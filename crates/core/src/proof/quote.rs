@@ -92,7 +92,9 @@ impl Quote<'_> {
 pub fn put_bars(bars: &Bars, totals: &Totals, out: &mut Vec<u8>) {
     let (mut bits, count) = (BitWriter { out, pending: 0, used: 0 }, bars.iter().flatten().count());
     bits.put(count as u64, COUNT_BITS);
-    if count == 0 {
+    // Most lanes of a wide market have one price in all their bars.
+    if bars[HORIZONS.len() - 1].is_none_or(|bar| (bar.low, bar.high) == (totals.close, totals.close)) {
+        (0..count.min(1)).for_each(|_| bits.put_number(0));
         return bits.finish();
     }
     // A node does this for most lanes in every epoch. So it works in the scale's units, and a missing bar is all zeros.

@@ -38,8 +38,17 @@ impl Furthest {
         }
     }
 
+    /// Takes in those of other lanes.
+    pub fn extend(&mut self, other: Self) {
+        self.reaches.extend(other.reaches);
+    }
+
     /// Leaves out as many as make the smallest packets.
     pub fn movers(mut self, names: &Names) -> Movers {
+        if self.reaches.len() > MOST_LISTED {
+            self.reaches.select_nth_unstable(MOST_LISTED);
+            self.reaches.truncate(MOST_LISTED + 1);
+        }
         self.reaches.sort_unstable();
         let bound = |listed: usize| self.reaches.get(listed).map_or(0, |(Reverse(reach), _)| *reach);
         // Its sixth power gives the bound's logarithm in sixths. Every build must come to the same, so there are no floats.

@@ -8,7 +8,7 @@ use tickproof_core::proof::totals::Totals;
 use tickproof_core::{Digest, Stint};
 
 use super::movers::Furthest;
-use super::trail::{GROUP_LANES, Moves, Pass, Trail, members};
+use super::trail::{GROUP_LANES, Moves, Pass, SHARE_LANES, Trail, members};
 use super::tree::MAX_SLOTS;
 use crate::PAGE_EPOCHS;
 use crate::directory::{Directory, Places};
@@ -17,6 +17,7 @@ use crate::hashes::Hashes;
 use crate::logs::Logs;
 use crate::names::Names;
 use crate::state::State;
+use crate::threads::Threads;
 
 /// The edges whose changes a sheet holds. A lane that has not changed for so long is idle.
 const EDGES: usize = LONGEST_HORIZON as usize + 1;
@@ -42,6 +43,12 @@ impl At {
 
     fn new(edge: u64, index: usize) -> Self {
         Self(((edge % EDGES as u64) as u32) << Self::INDEX_BITS | index as u32)
+    }
+
+    /// The same once so many entries come before those of `edge`.
+    fn behind(self, edge: u64, entries: usize) -> Self {
+        let is_of_edge = self.0 >> Self::INDEX_BITS == Self::new(edge, 0).0 >> Self::INDEX_BITS;
+        Self(self.0 + if is_of_edge { entries as u32 } else { 0 })
     }
 
     /// Its changes and its index, unless it is idle.
@@ -162,13 +169,15 @@ pub(crate) struct Basis {
     names: Arc<Names>,
     logs: Logs,
     stint: Stint,
+    threads: Threads,
 }
 
 impl Basis {
-    pub fn of(state: &State) -> Self {
+    /// They are to be derived on these `threads`.
+    pub fn of(state: &State, threads: Threads) -> Self {
         let State { end, trail, names, directory, .. } = state;
         let logs = directory.logs.clone();
-        Self { edge: *end, trail: trail.clone(), names: names.clone(), logs, stint: state.stint() }
+        Self { edge: *end, trail: trail.clone(), names: names.clone(), logs, stint: state.stint(), threads }
     }
 }
 
@@ -191,7 +200,8 @@ impl Unsalted {
         let (trail, edge) = (&basis.trail, basis.edge);
         let epoch = trail.epoch(0).filter(|_| trail.is_whole(edge))?.clone();
         let earlier = earlier.filter(|it| trail.epoch(1).is_some_and(|own| Arc::ptr_eq(own, &it.epoch)));
-        let (mut builder, mut due) = Builder::new(basis, before, earlier);
+        let ((mut builder, mut due), shares) =
+            basis.threads.join(|| Builder::new(basis, before, earlier), || trail.shares());
         for &(lane, next) in &*trail.renamed {
             builder.sheet.slot(lane).into_iter().for_each(|it| builder.sheet.rows[it as usize].next = next);
             due.push(lane);
@@ -199,26 +209,42 @@ impl Unsalted {
         due.extend(builder.sheet.logs.lanes_after(edge - 1));
         due.sort_unstable();
 
-        let mut furthest = Furthest::default();
-        Hashes::with(|hashes| {
-            trail.pass(&due, |pass| {
-                let lanes = builder.fetch(pass);
-                for index in members(pass.active()) {
-                    furthest.add(pass.first + index as u32, pass.range(index), &basis.names);
-                }
-                builder.add(pass, lanes, hashes);
+        let shares = basis.threads.map(shares, |lanes| {
+            let mut share = Share::new();
+            Hashes::with(|hashes| {
+                trail.pass(&lanes, &due, |pass| {
+                    let lanes = builder.fetch(pass);
+                    for index in members(pass.active()) {
+                        share.furthest.add(pass.first + index as u32, pass.range(index), &basis.names);
+                    }
+                    builder.add(pass, lanes, &mut share, hashes);
+                });
+                share.digests.extend(hashes.finish());
             });
-            builder
-                .slots
-                .iter()
-                .zip(hashes.finish())
-                .for_each(|(slot, it)| builder.digests[*slot as usize] = it);
+            share
         });
-        let Builder { mut sheet, digests, mut changes, .. } = builder;
-        changes.totals.shrink_to_fit();
-        sheet.changes[edge as usize % EDGES] = Arc::new(changes);
-        let (movers, stint) = (furthest.movers(&basis.names), basis.stint);
-        Some(Self { sheet: Arc::new(sheet), digests, movers, stint, epoch })
+        let (movers, stint) = (builder.take_in(shares).movers(&basis.names), basis.stint);
+        Some(Self { sheet: Arc::new(builder.sheet), digests: builder.digests, movers, stint, epoch })
+    }
+}
+
+/// What has changed in one thread's share of the lanes.
+struct Share {
+    /// Slots, with rows that count from the start of these `changes`.
+    rows: Vec<(u32, Row)>,
+    /// One for each of those.
+    digests: Vec<Digest>,
+    changes: Changes,
+    furthest: Furthest,
+}
+
+impl Share {
+    /// With the room that is usually enough.
+    fn new() -> Self {
+        const CHANGED_LANES: usize = 5 * SHARE_LANES;
+        let (totals, bars) = (Vec::with_capacity(SHARE_LANES + GROUP_LANES), Vec::with_capacity(8 * CHANGED_LANES));
+        let (rows, changes) = (Vec::with_capacity(CHANGED_LANES), Changes { totals, bars });
+        Self { rows, digests: Vec::new(), changes, furthest: Furthest::default() }
     }
 }
 
@@ -227,9 +253,6 @@ struct Builder<'a> {
     before: &'a Directory,
     sheet: Sheet,
     digests: Vec<Digest>,
-    changes: Changes,
-    /// Those whose digests are being made.
-    slots: Vec<u32>,
 }
 
 impl<'a> Builder<'a> {
@@ -264,12 +287,32 @@ impl<'a> Builder<'a> {
                 .map_or_else(|| [(); EDGES].map(|()| Arc::default()), |it| it.sheet.changes.clone()),
             idle: same_page.map_or(before, |it| &it.sheet.idle).clone(),
         };
-        let last = &sheet.changes[(basis.edge - 1) as usize % EDGES];
-        let changes = Changes {
-            totals: Vec::with_capacity(basis.trail.traded()),
-            bars: Vec::with_capacity(last.bars.len() + last.bars.len() / 8),
+        (Self { before, sheet, digests }, fresh)
+    }
+
+    /// Completes the sheet and the digests, and returns the lanes that have reached furthest.
+    fn take_in(&mut self, shares: Vec<Share>) -> Furthest {
+        const SLOTS_AHEAD: usize = 16;
+        let (Self { sheet: Sheet { edge, rows, changes, .. }, digests, .. }, mut furthest) = (self, Furthest::default());
+        let mut all = Changes {
+            totals: Vec::with_capacity(shares.iter().map(|it| it.changes.totals.len()).sum()),
+            bars: Vec::with_capacity(shares.iter().map(|it| it.changes.bars.len()).sum()),
         };
-        (Self { before, sheet, digests, changes, slots: Vec::with_capacity(slots) }, fresh)
+        for share in shares {
+            for (nth, (&(slot, Row { totals, bars, next }), digest)) in share.rows.iter().zip(share.digests).enumerate() {
+                if let Some((later, _)) = share.rows.get(nth + SLOTS_AHEAD) {
+                    fetch(&rows[*later as usize]);
+                    fetch(&digests[*later as usize]);
+                }
+                let (totals, bars) = (totals.behind(*edge, all.totals.len()), bars.behind(*edge, all.bars.len()));
+                (rows[slot as usize], digests[slot as usize]) = (Row { totals, bars, next }, digest);
+            }
+            all.totals.extend(share.changes.totals);
+            all.bars.extend(share.changes.bars);
+            furthest.extend(share.furthest);
+        }
+        changes[*edge as usize % EDGES] = Arc::new(all);
+        furthest
     }
 
     /// Fetches what adding a group reads, and gives a bit for each of its lanes that has changed and has a slot.
@@ -291,8 +334,8 @@ impl<'a> Builder<'a> {
     }
 
     /// Makes the rows of those `lanes` of a group that have a bit, and gives `hashes` their quotes.
-    fn add(&mut self, pass: &Pass<'_>, lanes: u64, hashes: &mut Hashes) {
-        let (Self { before, sheet, changes, slots, .. }, mut traded) = (self, [None; GROUP_LANES]);
+    fn add(&self, pass: &Pass<'_>, lanes: u64, Share { rows, changes, .. }: &mut Share, hashes: &mut Hashes) {
+        let (Self { before, sheet, .. }, mut traded) = (self, [None; GROUP_LANES]);
         members(pass.traded()).zip(pass.totals).for_each(|(index, totals)| traded[index] = Some(totals));
         for index in members(lanes) {
             let (lane, bars): (_, Bars) = (pass.first + index as u32, pass.bars(index));
@@ -315,8 +358,7 @@ impl<'a> Builder<'a> {
                 (row.bars, written) = (At::new(sheet.edge, start), &changes.bars[start + 1..]);
             }
             hashes.add(|input| sheet.quote_of(lane, &row, totals, written).put_hashed(input));
-            sheet.rows[slot as usize] = row;
-            slots.push(slot);
+            rows.push((slot, row));
         }
     }
 }

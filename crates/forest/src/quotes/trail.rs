@@ -4,6 +4,7 @@
 
 use std::collections::VecDeque;
 use std::hint::select_unpredictable;
+use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use tickproof_core::Price;
@@ -18,6 +19,9 @@ use crate::integers::sorted_by_number;
 const STRETCH_EPOCHS: usize = HORIZONS[1] as usize;
 /// The lanes that a pass takes at a time.
 pub(super) const GROUP_LANES: usize = u64::BITS as usize;
+
+/// A [share](Trail::shares) has about this many lanes that traded in the newest epoch.
+pub(super) const SHARE_LANES: usize = 512;
 
 /// One lane's trades in some epochs.
 #[derive(Clone, Copy, Debug)]
@@ -87,11 +91,6 @@ impl Trail {
         self.epochs.len() as u64 >= edge.clamp(1, LONGEST_HORIZON)
     }
 
-    /// How many lanes traded in the newest epoch.
-    pub(super) fn traded(&self) -> usize {
-        self.totals.len()
-    }
-
     /// What stands for the epoch that is so many before the newest. No other history has it.
     pub(super) fn epoch(&self, age: usize) -> Option<&Arc<Moves>> {
         self.epochs.get(age)
@@ -117,12 +116,23 @@ impl Trail {
         self.epochs.get(age).map_or(&[], |moves| moves.stretch.get_or_init(join))
     }
 
-    /// Passes `each` every group in which a lane has a bar, has just lost its last, or is among the rising `others`.
-    pub(super) fn pass(&self, mut others: &[u32], mut each: impl FnMut(&Pass<'_>)) {
+    /// Cuts the lanes into ranges of whole groups, which threads can [pass](Self::pass) over side by side.
+    pub(super) fn shares(&self) -> Vec<Range<u32>> {
+        // Otherwise every thread would wait for the one that makes it.
+        self.stretch(0);
+        let firsts = self.own(0).iter().step_by(SHARE_LANES).skip(1).map(|it| group_of(&it.lane));
+        let edges = Vec::from_iter([0].into_iter().chain(firsts).chain([u32::MAX]));
+        edges.array_windows().map(|[start, end]| *start..*end).collect()
+    }
+
+    /// Passes `each` every group of a `share` in which a lane has a bar, has just lost its last, or is among the rising `others`.
+    pub(super) fn pass(&self, share: &Range<u32>, others: &[u32], mut each: impl FnMut(&Pass<'_>)) {
+        let part = |list: &[Move]| within(share, list, |it| it.lane);
         let mut stretches: [_; LONGEST_HORIZON as usize / STRETCH_EPOCHS] =
-            std::array::from_fn(|older| self.stretch(older * STRETCH_EPOCHS));
-        let (mut newest, mut totals) = (self.own(0), &self.totals[..]);
-        let mut leaving = HORIZONS.map(|horizon| self.own(horizon as usize));
+            std::array::from_fn(|older| self.stretch(older * STRETCH_EPOCHS)).map(|list| &list[part(list)]);
+        let (mut newest, mut totals) = (&self.own(0)[part(self.own(0))], &self.totals[part(self.own(0))]);
+        let mut leaving = HORIZONS.map(|horizon| self.own(horizon as usize)).map(|list| &list[part(list)]);
+        let mut others = &others[within(share, others, |lane| *lane)];
         let mut pass = Pass { first: 0, changed: 0, horizons: Default::default(), totals: &[] };
         while let Some(first) = [first_group(&stretches), first_group(&leaving), others.first().map(group_of)]
             .into_iter()
@@ -144,6 +154,11 @@ impl Trail {
             each(&pass);
         }
     }
+}
+
+/// Where the items of some `lanes` lie in a `list` that rises by `lane`.
+fn within<T>(lanes: &Range<u32>, list: &[T], lane: fn(&T) -> u32) -> Range<usize> {
+    list.partition_point(|it| lane(it) < lanes.start)..list.partition_point(|it| lane(it) < lanes.end)
 }
 
 /// The first lane of the group of `lane`.

@@ -248,7 +248,7 @@ impl State {
 
         let (mut market, names, places, end) =
             (std::mem::take(&mut next.market), next.names.clone(), next.directory.places.clone(), next.end);
-        let (word, basis) = (next.word, Basis::of(&next));
+        let (word, basis) = (next.word, Basis::of(&next, threads));
         let finish_lanes = || {
             if !ends_page {
                 next.rehash(&changed, threads);
