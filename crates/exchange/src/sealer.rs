@@ -30,7 +30,7 @@ pub(crate) const FOREST_DIR: &str = "forest";
 const QUEUE: usize = 4;
 
 /// Threads that index and hash an epoch. More only wait for each other, as the busiest symbol takes longest.
-const INDEX_THREADS: usize = 4;
+const INDEX_THREADS: usize = 8;
 
 /// The view from which this node first leapt to history that was taken back, as far as it has been followed since.
 pub(crate) type Left = Mutex<Option<Arc<View>>>;
@@ -249,7 +249,9 @@ impl<'a> Worker<'a> {
         let (recorded, quotes) = match step {
             // 3. Build the trees and the head, in memory, and tell the members (`builder`). A crash leaves nothing of this.
             Step::Closed(epochs) => {
-                let contents = epochs.into_iter().map(|closed| self.index(closed)).collect();
+                // The head need not wait until a wide market's lists of trades are freed.
+                let (contents, _trades): (_, Vec<_>) =
+                    epochs.into_iter().map(|closed| self.index(closed)).unzip();
                 self.builder.order(contents)?;
                 (0, AgreedQuotes::new())
             }
@@ -297,8 +299,8 @@ impl<'a> Worker<'a> {
         Ok(())
     }
 
-    /// Lays an epoch's trades out as its body, and adds it to the unsigned ones.
-    fn index(&mut self, closed: ClosedEpoch) -> Contents {
+    /// Lays an epoch's trades out as its body, and adds it to the unsigned ones. It gives the trades back.
+    fn index(&mut self, closed: ClosedEpoch) -> (Contents, Batch) {
         let ClosedEpoch {
             epoch,
             format,
@@ -326,7 +328,7 @@ impl<'a> Worker<'a> {
         if self.unsigned.len() == 1 {
             self.send_body_ahead();
         }
-        contents
+        (contents, trades)
     }
 
     /// Relays take a body ahead of its head only if they have been offered the epoch before.

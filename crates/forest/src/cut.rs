@@ -17,6 +17,8 @@ const MAX_FINENESS: u8 = 6;
 const BODY_PART: usize = 10;
 /// Signatures that one thread makes at a time.
 const JOB_SIGNATURES: usize = 24;
+/// About what one thread takes for a signature.
+const SIGNATURE_MICROS: usize = 15;
 
 /// The signatures, and one more that makes them safe to pass on.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -37,7 +39,18 @@ fn under(&Head { epoch, serial, standing, .. }: &Head, signature: [u8; SIGNATURE
     SignedNode { epoch, serial, standing, signature }
 }
 
+/// The finest cut of so many `lanes` that a body of `body_bytes` pays for, if any, and its count of nodes.
+fn finest(lanes: u32, body_bytes: usize) -> Option<(u8, usize)> {
+    let cuts = (0..=MAX_FINENESS).map(|fineness| (fineness, node_above(fineness, lanes - 1).1 + 1));
+    cuts.rev().find(|(_, count)| (count + 1) * SIGNATURE_BYTES <= body_bytes / BODY_PART)
+}
+
 impl Cut {
+    /// About what one thread takes to [sign](Self::sign) one.
+    pub(crate) fn micros(lanes: u32, body_bytes: usize) -> usize {
+        finest(lanes, body_bytes).map_or(0, |(_, count)| count * SIGNATURE_MICROS)
+    }
+
     /// The finest cut that a body of `body_bytes` pays for, if any.
     pub(crate) fn sign(
         feed: &Feed,
@@ -45,21 +58,18 @@ impl Cut {
         state: &State,
         body_bytes: usize,
         signer: &Signer,
+        threads: Threads,
     ) -> Option<Self> {
-        let count = |fineness| node_above(fineness, head.lanes - 1).1 + 1;
-        let fits = |fineness: &u8| (count(*fineness) + 1) * SIGNATURE_BYTES <= body_bytes / BODY_PART;
-        let fineness = (0..=MAX_FINENESS).rev().find(fits)?;
-        let (mut nodes, mut place) = (Vec::with_capacity(count(fineness)), 0);
+        let (fineness, count) = finest(head.lanes, body_bytes)?;
+        let (mut nodes, mut place) = (Vec::with_capacity(count), 0);
         while place < head.lanes {
             let (height, _) = node_above(fineness, place);
             nodes.push(state.stint().stamped(state.directory.node(height, place >> height)));
             place += 1 << height;
         }
         let sign = |node: &Digest| signer.sign_node_under(feed, head, node).signature;
-        let jobs: Vec<_> = nodes.chunks(JOB_SIGNATURES).collect();
-        // Only the exchange signs, and every result waits for it.
-        let signed = Threads::new(if jobs.len() > 2 { usize::MAX } else { 0 })
-            .map(jobs, |nodes| Vec::from_iter(nodes.iter().map(sign)));
+        let signed = threads
+            .map(nodes.chunks(JOB_SIGNATURES).collect(), |nodes| Vec::from_iter(nodes.iter().map(sign)));
         let cut = Self {
             fineness,
             signatures: signed.concat().into_flattened().into(),

@@ -10,6 +10,7 @@ use std::cmp::{Ordering, Reverse};
 use std::hint::select_unpredictable;
 use std::ops::Range;
 
+use rayon::prelude::*;
 use smallvec::SmallVec;
 use tickproof_core::proof::leaf::Entry;
 use tickproof_core::proof::node::Node;
@@ -31,6 +32,8 @@ const LEVEL_LEAF_TRADES: usize = 256;
 const TIER_TRADES: usize = 8;
 /// Children of a node over symbols.
 const MARKET_FAN_OUT: usize = 8;
+/// The children of a node over more symbols than this are laid out side by side.
+const SHARED_SYMBOLS: usize = 512;
 /// The symbols in each of the market's tiers but the last. Every further tier makes a price bound dearer.
 const TIER_SYMBOLS: [usize; 2] = [4, 16];
 /// Past this depth, splits halve by position, so that no choice of prices makes a tree deep.
@@ -97,8 +100,7 @@ pub(crate) fn market<'a>(segments: impl Iterator<Item = &'a Segment>) -> Vec<u8>
         });
         Ranked { low, largest: Reverse(largest), segment }
     }));
-    let mut out =
-        Backwards::with_capacity(ranked.iter().map(|it| it.segment.bytes.len() + FORK_SHARE_BYTES).sum());
+    let mut out = Backwards::for_market(&ranked);
     if !ranked.is_empty() {
         symbols_by_tier(&mut ranked, &TIER_SYMBOLS, &mut out);
     }
@@ -134,6 +136,16 @@ fn symbols_in_order(segments: &[Ranked<'_>], out: &mut Backwards) -> Subtree {
     while group * MARKET_FAN_OUT < segments.len() {
         group *= MARKET_FAN_OUT;
     }
+    // A child of one symbol has no fork of its own.
+    if segments.len() > SHARED_SYMBOLS && segments.len() % group != 1 {
+        let lay_out = |segments: &[Ranked<'_>]| {
+            let mut own = Backwards::for_market(segments);
+            (symbols_in_order(segments, &mut own), own)
+        };
+        let children: Vec<_> = segments.par_chunks(group).map(lay_out).collect();
+        children.iter().rev().for_each(|(_, own)| out.prepend(&own.bytes[own.start..]));
+        return out.fork(end, &Vec::from_iter(children.iter().map(|(child, _)| child)));
+    }
     let forks: [OnceCell<Subtree>; MARKET_FAN_OUT] = Default::default();
     let mut children = SmallVec::<[&Subtree; MARKET_FAN_OUT]>::new();
     for (segments, fork) in segments.chunks(group).rev().zip(&forks) {
@@ -163,6 +175,10 @@ struct Backwards {
 impl Backwards {
     fn with_capacity(bytes: usize) -> Self {
         Self { bytes: vec![0; bytes], start: bytes, label: Vec::new(), header: Vec::new() }
+    }
+
+    fn for_market(segments: &[Ranked<'_>]) -> Self {
+        Self::with_capacity(segments.iter().map(|it| it.segment.bytes.len() + FORK_SHARE_BYTES).sum())
     }
 
     fn len(&self) -> usize {

@@ -13,16 +13,16 @@ pub(crate) fn rank(bits: u128, index: usize) -> usize {
 }
 
 /// The `items` by their rising `number`s. Equal ones keep their order.
-pub(crate) fn sorted_by_number<'a, T>(
+pub(crate) fn sorted_by_number<'a, T, N: Into<u64>>(
     items: impl IntoIterator<Item = &'a T>,
-    number: impl Fn(&T) -> u32,
+    number: impl Fn(&T) -> N,
 ) -> Vec<&'a T> {
     const DIGIT_BITS: u32 = 8;
-    let mut items = Vec::from_iter(items.into_iter().map(|item| (number(item), item)));
+    let mut items = Vec::from_iter(items.into_iter().map(|item| (number(item).into(), item)));
     let (all, mut room) = (items.iter().fold(0, |all, (number, _)| all | number), items.clone());
     // Lanes, places and rows are small numbers, and two passes by digit take a third of the time of comparing.
-    for shift in (0..u32::BITS - all.leading_zeros()).step_by(DIGIT_BITS as usize) {
-        let (digit, mut starts) = (|number: u32| usize::from((number >> shift) as u8), [0; 1 << DIGIT_BITS]);
+    for shift in (0..u64::BITS - all.leading_zeros()).step_by(DIGIT_BITS as usize) {
+        let (digit, mut starts) = (|number: u64| usize::from((number >> shift) as u8), [0; 1 << DIGIT_BITS]);
         items.iter().for_each(|(number, _)| starts[digit(*number)] += 1);
         starts.iter_mut().fold(0, |start, count| start + std::mem::replace(count, start));
         for item in &items {
@@ -40,4 +40,16 @@ pub(crate) fn gcd(mut a: u64, mut b: u64) -> u64 {
         (a, b) = (b, a % b);
     }
     a
+}
+
+#[test]
+fn sorting_by_number_is_a_stable_sort() {
+    for (count, shift) in [(0, 0), (1, 0), (3000, 63), (3000, 55), (3000, 47), (3000, 0)] {
+        let items = Vec::from_iter(
+            (0..count).map(|nth: u64| (nth.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> shift, nth)),
+        );
+        let mut expected = Vec::from_iter(&items);
+        expected.sort_by_key(|(number, _)| *number);
+        assert_eq!(sorted_by_number(&items, |(number, _)| *number), expected);
+    }
 }

@@ -35,7 +35,12 @@ impl Threads {
         Self(many.or_else(|| (micros >= SHARED_MICROS[0]).then(|| FEW.as_ref()).flatten()))
     }
 
-    /// The same, but none for an ordinary epoch. A relay's CPU is what its company pays for, and sharing adds half to it.
+    /// The same for work in even parts that only the exchange does, and that every result waits for.
+    pub fn at_once(micros: usize) -> Self {
+        Self::new(micros.saturating_mul(4))
+    }
+
+    /// The same as [`Self::new`], but none for an ordinary epoch. A relay's CPU is what its company pays for, and sharing adds half to it.
     pub fn thrifty(micros: usize) -> Self {
         if micros < SHARED_MICROS[1] { Self::NONE } else { Self::new(micros) }
     }

@@ -66,9 +66,7 @@ impl Rebuilder {
         let is_dropped = Arc::<AtomicBool>::default();
         let ends = is_dropped.clone();
         let work = move || {
-            while let Some(job) =
-                worker.forest.work_ahead_until(|| queued.try_recv().ok()).or_else(|| queued.recv().ok())
-            {
+            while let Some(job) = worker.next_job(&queued) {
                 while worker.forest.archive().is_clogged() {
                     if ends.load(Relaxed) {
                         return;
@@ -95,6 +93,20 @@ impl Drop for Rebuilder {
 }
 
 impl Worker {
+    /// Works ahead while there is none. That would take a core from those who serve the newest epoch, so it waits for them
+    /// if it can spare the time.
+    fn next_job(&self, queued: &mpsc::Receiver<Job>) -> Option<Job> {
+        let view = self.forest.view();
+        let epoch = Duration::from_nanos(view.feed().epoch_ns);
+        let delay = view.latest().map_or(0, |latest| self.context.delay_us(latest.epoch()));
+        let pause = (epoch * 3 / 5)
+            .saturating_sub(Duration::from_micros(delay.try_into().unwrap_or(0)))
+            .min(epoch / 4);
+        drop(view);
+        let job = queued.recv_timeout(pause).ok();
+        job.or_else(|| self.forest.work_ahead_until(|| queued.try_recv().ok())).or_else(|| queued.recv().ok())
+    }
+
     fn work(&mut self, job: Job) {
         let (end, standing) = (self.forest.view().end(), &self.context.node.standing);
         // Then only a checkpoint helps.

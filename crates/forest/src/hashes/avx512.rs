@@ -1,12 +1,14 @@
 //! SHA-256 of sixteen inputs at once. Each vector holds the same word of all sixteen. Names are those of FIPS 180-4.
 
 use std::arch::x86_64::{
-    __m512i, _mm512_add_epi32 as add, _mm512_mask_add_epi32 as add_where, _mm512_ror_epi32 as rotate,
-    _mm512_set1_epi32 as splat, _mm512_srli_epi32 as shift, _mm512_ternarylogic_epi32 as logic,
+    __m128i, __m512i, _mm_add_epi32, _mm_alignr_epi8, _mm_sha256msg1_epu32, _mm_sha256msg2_epu32,
+    _mm_sha256rnds2_epu32, _mm_shuffle_epi8, _mm_shuffle_epi32, _mm512_add_epi32 as add,
+    _mm512_mask_add_epi32 as add_where, _mm512_ror_epi32 as rotate, _mm512_set1_epi32 as splat,
+    _mm512_srli_epi32 as shift, _mm512_ternarylogic_epi32 as logic,
 };
 
 use fearless_simd::prelude::*;
-use fearless_simd::{Avx512, Level, kernel, u8x32, u8x64, u32x16};
+use fearless_simd::{Avx512, Level, kernel, u8x16, u8x32, u8x64, u32x4, u32x16};
 use tickproof_core::Digest;
 use tickproof_core::proof::quote::Short;
 
@@ -105,6 +107,55 @@ kernel!(
             four.copy_from_slice(u8x64::simd_from(simd, row).as_slice());
         }
         nodes
+    }
+);
+
+kernel!(
+    /// Two hashes in turns, with the processor's own rounds. Those take a state as two halves, in this order.
+    pub(super) fn compress_both(
+        simd: Avx512,
+        states: [&mut [u32; 8]; 2],
+        blocks: [&[Block]; 2],
+        meanwhile: &mut dyn FnMut(),
+    ) {
+        const HALVES: [[usize; 4]; 2] = [[5, 4, 1, 0], [7, 6, 3, 2]];
+        let load = |words: [u32; 4]| -> __m128i { u32x4::from_slice(simd, &words).into() };
+        let swapped = load([0x0001_0203, 0x0405_0607, 0x0809_0a0b, 0x0c0d_0e0f]);
+        let mut both = [0, 1].map(|nth| HALVES.map(|half| load(half.map(|word| states[nth][word]))));
+        for (first, second) in blocks[0].iter().zip(blocks[1]) {
+            meanwhile();
+            let (before, mut words) = (both, [[swapped; 4]; 2]);
+            for (words, block) in words.iter_mut().zip([first, second]) {
+                for (four, bytes) in words.iter_mut().zip(block.chunks_exact(16)) {
+                    *four = _mm_shuffle_epi8(u8x16::from_slice(simd, bytes).into(), swapped);
+                }
+            }
+            // With constant indices the words stay in registers.
+            macro_rules! four_rounds(($($t:literal)+) => {$(
+                for ([abef, cdgh], w) in both.iter_mut().zip(&mut words) {
+                    if $t >= 4 {
+                        let older = _mm_sha256msg1_epu32(w[$t % 4], w[($t + 1) % 4]);
+                        let newer = _mm_alignr_epi8::<4>(w[($t + 3) % 4], w[($t + 2) % 4]);
+                        w[$t % 4] = _mm_sha256msg2_epu32(_mm_add_epi32(older, newer), w[($t + 3) % 4]);
+                    }
+                    let added = _mm_add_epi32(w[$t % 4], load(K.as_chunks().0[$t]));
+                    *cdgh = _mm_sha256rnds2_epu32(*cdgh, *abef, added);
+                    *abef = _mm_sha256rnds2_epu32(*abef, *cdgh, _mm_shuffle_epi32::<0x0e>(added));
+                }
+            )+});
+            four_rounds!(0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15);
+            for (half, before) in both.as_flattened_mut().iter_mut().zip(before.as_flattened()) {
+                *half = _mm_add_epi32(*half, *before);
+            }
+        }
+        for (state, halves) in states.into_iter().zip(both) {
+            for (places, half) in HALVES.iter().zip(halves) {
+                places
+                    .iter()
+                    .zip(u32x4::simd_from(simd, half).as_slice())
+                    .for_each(|(at, word)| state[*at] = *word);
+            }
+        }
     }
 );
 

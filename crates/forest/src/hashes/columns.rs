@@ -60,14 +60,14 @@ pub(crate) fn column_digests(rows: &[Totals]) -> [Digest; 3] {
         (Depth::ALL.map(|_| Column::new()), rows.as_chunks::<ROWS>());
     for (nth, rows) in chunks.iter().enumerate() {
         let (wide_state, wide) = turnovers.fill(rows, Depth::Turnover);
-        let (narrow, mut wide) = ([volumes.fill(rows, Depth::Volume), closes.fill(rows, Depth::Close)], wide.iter());
-        let mut later = chunks.get(nth + 1).map_or(&[][..], |next| next).chunks(2);
-        for (state, blocks) in narrow {
-            for block in blocks {
-                later.next().into_iter().for_each(fetch_all);
-                compress256(state, std::slice::from_ref(block));
-                wide.next().inspect(|block| compress256(wide_state, std::slice::from_ref(block)));
-            }
+        let (mut wide, mut later) = (wide, chunks.get(nth + 1).map_or(&[][..], |next| next).chunks(2));
+        for (state, narrow) in [volumes.fill(rows, Depth::Volume), closes.fill(rows, Depth::Close)] {
+            let (paired, alone) = narrow.split_at(narrow.len().min(wide.len()));
+            let beside = wide.split_off(..paired.len()).expect("it has so many");
+            compress_both([&mut *state, &mut *wide_state], [paired, beside], || {
+                later.next().into_iter().for_each(fetch_all)
+            });
+            compress256(state, alone);
         }
     }
     [
@@ -75,6 +75,21 @@ pub(crate) fn column_digests(rows: &[Totals]) -> [Digest; 3] {
         closes.finish(rest, Depth::Close),
         turnovers.finish(rest, Depth::Turnover),
     ]
+}
+
+/// Adds equally many blocks to each of two hashes, and calls `meanwhile` once for each pair.
+#[inline]
+fn compress_both(states: [&mut [u32; 8]; 2], blocks: [&[Block]; 2], mut meanwhile: impl FnMut()) {
+    #[cfg(target_arch = "x86_64")]
+    if let Some(simd) = fearless_simd::Level::new().as_avx512() {
+        return super::avx512::compress_both(simd, states, blocks, &mut meanwhile);
+    }
+    let [one, other] = states;
+    for (first, second) in blocks[0].chunks(1).zip(blocks[1].chunks(1)) {
+        meanwhile();
+        compress256(one, first);
+        compress256(other, second);
+    }
 }
 
 #[test]

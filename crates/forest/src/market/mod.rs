@@ -109,7 +109,11 @@ impl Market {
         };
         let store = || {
             let change = newest.stored_change_of(&before, &changed, format);
-            (change, (format == Format::Two).then(|| end_tiles(waiting, end, *upgraded, &by_lane, newest, threads)))
+            (
+                change,
+                (format == Format::Two)
+                    .then(|| end_tiles(waiting, end, *upgraded, &by_lane, newest, threads)),
+            )
         };
         let ((change, tiles), ()) = threads.join(store, hash_columns);
         if !changed.is_empty() {
@@ -135,7 +139,8 @@ impl Market {
         }
         self.newest.unshare(&self.spare, traded.len());
         let rows = Vec::from_iter(traded.iter().map(|it| (self.row(it.lane, format, names), *it)));
-        let (rows, all) = (sorted_by_number(&rows, |(row, _)| *row as u32), Arc::make_mut(&mut self.newest.rows));
+        let (rows, all) =
+            (sorted_by_number(&rows, |(row, _)| *row as u32), Arc::make_mut(&mut self.newest.rows));
         for (nth, &&(row, Traded { sums, scale, prices, .. })) in rows.iter().enumerate() {
             rows.get(nth + ROWS_AHEAD).inspect(|(later, _)| fetch(&all[*later]));
             let close = if format == Format::One { all[row].close } else { prices.close };

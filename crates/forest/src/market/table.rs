@@ -70,7 +70,10 @@ impl Table {
         let ((mut rows, changed), own) = (spare.unwrap_or_default(), &self.rows[..]);
         let changed = &changed[..changed.partition_point(|row| *row < rows.len())];
         for (nth, &row) in changed.iter().enumerate() {
-            changed.get(nth + ROWS_AHEAD).into_iter().for_each(|later| _ = [&rows[*later], &own[*later]].map(fetch));
+            changed
+                .get(nth + ROWS_AHEAD)
+                .into_iter()
+                .for_each(|later| _ = [&rows[*later], &own[*later]].map(fetch));
             rows[row] = own[row];
         }
         rows.reserve(own.len() + room - rows.len());

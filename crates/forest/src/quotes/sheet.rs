@@ -242,7 +242,8 @@ impl Share {
     /// With the room that is usually enough.
     fn new() -> Self {
         const CHANGED_LANES: usize = 5 * SHARE_LANES;
-        let (totals, bars) = (Vec::with_capacity(SHARE_LANES + GROUP_LANES), Vec::with_capacity(8 * CHANGED_LANES));
+        let (totals, bars) =
+            (Vec::with_capacity(SHARE_LANES + GROUP_LANES), Vec::with_capacity(8 * CHANGED_LANES));
         let (rows, changes) = (Vec::with_capacity(CHANGED_LANES), Changes { totals, bars });
         Self { rows, digests: Vec::new(), changes, furthest: Furthest::default() }
     }
@@ -293,18 +294,22 @@ impl<'a> Builder<'a> {
     /// Completes the sheet and the digests, and returns the lanes that have reached furthest.
     fn take_in(&mut self, shares: Vec<Share>) -> Furthest {
         const SLOTS_AHEAD: usize = 16;
-        let (Self { sheet: Sheet { edge, rows, changes, .. }, digests, .. }, mut furthest) = (self, Furthest::default());
+        let (Self { sheet: Sheet { edge, rows, changes, .. }, digests, .. }, mut furthest) =
+            (self, Furthest::default());
         let mut all = Changes {
             totals: Vec::with_capacity(shares.iter().map(|it| it.changes.totals.len()).sum()),
             bars: Vec::with_capacity(shares.iter().map(|it| it.changes.bars.len()).sum()),
         };
         for share in shares {
-            for (nth, (&(slot, Row { totals, bars, next }), digest)) in share.rows.iter().zip(share.digests).enumerate() {
+            for (nth, (&(slot, Row { totals, bars, next }), digest)) in
+                share.rows.iter().zip(share.digests).enumerate()
+            {
                 if let Some((later, _)) = share.rows.get(nth + SLOTS_AHEAD) {
                     fetch(&rows[*later as usize]);
                     fetch(&digests[*later as usize]);
                 }
-                let (totals, bars) = (totals.behind(*edge, all.totals.len()), bars.behind(*edge, all.bars.len()));
+                let (totals, bars) =
+                    (totals.behind(*edge, all.totals.len()), bars.behind(*edge, all.bars.len()));
                 (rows[slot as usize], digests[slot as usize]) = (Row { totals, bars, next }, digest);
             }
             all.totals.extend(share.changes.totals);

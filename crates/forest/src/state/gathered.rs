@@ -5,11 +5,12 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+use tickproof_core::Format;
 use tickproof_core::codec::{Malformed, Put};
 use tickproof_core::proof::node::PAGE_EPOCHS;
 use tickproof_core::proof::stats::{Scale, Stats};
 use tickproof_core::proof::summary::Summary;
-use tickproof_core::{Format, Symbol};
 
 use super::sealed::Sealed;
 use super::{Past, State};
@@ -29,8 +30,6 @@ use crate::write::Columns;
 const BATCH_TRADES: usize = 96;
 /// From this epoch of a page on none wait, which leaves little for its end.
 const LAST_BATCH_OFFSET: u8 = 29;
-/// Lanes take turns over this many of a page's epochs to merge the rungs of the page before.
-const SETTLING_EPOCHS: u64 = 26;
 /// The lanes in these first places have been the busiest, and are too few for their spare room to matter.
 const BUSY_PLACES: u32 = 8192;
 /// Other lanes start with room for this many segments.
@@ -209,11 +208,20 @@ pub(super) struct GatheredBlock {
     pub indices: u128,
     /// The same for those that have not been sealed since their last segment.
     pub unsealed: u128,
+    /// The same for those that have yet to be [settled](Past::settled) ahead.
+    pub unsettled: u128,
     /// One is missing only while its first segment is gathered.
     pub lanes: Vec<Option<Box<Gathered>>>,
 }
 
 impl GatheredBlock {
+    /// Those that have a bit in `indices`, each with its index.
+    pub fn some(&mut self, indices: u128) -> impl Iterator<Item = (usize, &mut Gathered)> {
+        let all = self.indices;
+        let lanes = pick(&mut self.lanes, offsets(indices).map(move |index| rank(all, index)));
+        offsets(indices).zip(lanes.flatten().map(Box::as_mut))
+    }
+
     /// Each with its index.
     pub fn each(&mut self) -> impl Iterator<Item = (usize, &mut Gathered)> {
         offsets(self.indices).zip(self.lanes.iter_mut().flatten().map(Box::as_mut))
@@ -227,7 +235,7 @@ impl GatheredBlock {
         for index in indices.clone() {
             self.unsealed |= 1 << index;
             if self.indices >> index & 1 == 0 {
-                self.indices |= 1 << index;
+                (self.indices, self.unsettled) = (self.indices | 1 << index, self.unsettled | 1 << index);
                 self.lanes.insert(rank(self.indices, index), None);
             }
         }
@@ -241,11 +249,12 @@ impl GatheredBlock {
 pub(super) struct Scratch {
     pub blocks: Vec<GatheredBlock>,
     /// The lanes of symbols that have traded lately, which spares a search of all names.
-    pub lanes: FxHashMap<Symbol, u32>,
+    /// A usual name lies in the map itself, which spares each search a cache miss.
+    pub lanes: FxHashMap<SmallVec<[u8; 24]>, u32>,
     /// How many the newest epoch had.
     pub segments: usize,
-    /// The block at which [sealing ahead](super::ahead) goes on.
-    pub next_ahead: usize,
+    /// The blocks at which settling and sealing [ahead](super::ahead) go on.
+    pub next_ahead: (usize, usize),
     /// What was gathered of the page before, until there is time to free it.
     pub spent: Vec<GatheredBlock>,
     /// Whether it lacks the open page's epochs before a [fork](crate::View::fork). Only the page's end needs those.
@@ -370,9 +379,6 @@ impl State {
         let gathered = gathered.get_or_insert_with(|| {
             Gathered::new(segment.is_market(), offset == 0 || place < BUSY_PLACES, self.format)
         });
-        if gathered.settled.is_none() && offset >= u64::from(place) % SETTLING_EPOCHS {
-            gathered.settled = Some(self.past(place).settled(self.format));
-        }
         let ladder = gathered.add(offset as u8, segment, &summary, &stats, tallies)?.map(Arc::new);
         Ok(Added { place, segment, scale: summary.scale, stats, ladder })
     }

@@ -23,6 +23,7 @@ pub(crate) use self::past::{Carried, Past};
 use crate::Tree;
 use crate::body::{Segment, Trailer};
 use crate::directory::{BLOCK_LANES, Directory, Leaf, Leaves, Places};
+use crate::integers::sorted_by_number;
 use crate::links::Strips;
 use crate::logs::Logs;
 use crate::market::{Market, Traded};
@@ -408,7 +409,7 @@ impl State {
         threads: Threads,
     ) -> Result<(Vec<Placed<'a>>, Vec<u32>), ForestError> {
         // A symbol's lane, and whether it has traded lately.
-        let find = |Segment { name, .. }: &Segment<'_>| match scratch.lanes.get(*name) {
+        let find = |Segment { name, .. }: &Segment<'_>| match scratch.lanes.get(name.as_bytes()) {
             Some(lane) => Some((*lane, true)),
             None => {
                 Some((self.names.cover(name), false)).filter(|(lane, _)| **self.names.get(*lane) == **name)
@@ -423,7 +424,7 @@ impl State {
                 continue;
             };
             if !is_recent {
-                scratch.lanes.insert(segment.name.into(), lane);
+                scratch.lanes.insert(segment.name.as_bytes().into(), lane);
             }
             by_place.push((self.directory.places.of(lane), lane, segment));
         }
@@ -447,12 +448,12 @@ impl State {
             changed.mark(before);
             by_place.push((lane, lane, segment));
         }
-        by_place.sort_unstable_by_key(|(place, ..)| *place);
+        let by_place = sorted_by_number(&by_place, |(place, ..)| *place);
         if by_place.windows(2).any(|pair| pair[0].0 == pair[1].0) {
             return Err(Malformed("a symbol has two segments in one epoch").into());
         }
         by_place.iter().for_each(|(place, ..)| changed.mark(*place));
-        Ok(by_place.into_iter().map(|(place, lane, segment)| ((place, segment), lane)).unzip())
+        Ok(by_place.into_iter().map(|&(place, lane, segment)| ((place, segment), lane)).unzip())
     }
 
     /// Gives a lane the next place. Its leaf is yet to be hashed.

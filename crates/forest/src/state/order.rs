@@ -1,19 +1,22 @@
 //! Gives lanes their places for the next page.
 
-use std::cmp::Reverse;
 use std::sync::Arc;
 
 use super::block::{Block, runs};
 use super::{Changed, Past, State};
-use crate::directory::{Leaf, Leaves};
+use crate::directory::{BLOCK_LANES, Leaf, Leaves};
+use crate::fetch::fetch;
+use crate::integers::{rank, sorted_by_number};
 use crate::threads::Threads;
 
 impl State {
     /// Moves the lanes that traded in the page to the first places, the busiest first. Those that they displace take
     /// the places that they leave, so the work follows the lanes that trade.
-    pub(super) fn reorder(&mut self, mut counts: Vec<(u32, u64)>, changed: &mut Changed, threads: Threads) {
-        counts.sort_unstable_by_key(|(lane, count)| (Reverse(*count), *lane));
-        let sources: Vec<u32> = counts.iter().map(|(lane, _)| self.directory.places.of(*lane)).collect();
+    pub(super) fn reorder(&mut self, counts: Vec<(u32, u64)>, changed: &mut Changed, threads: Threads) {
+        let most = counts.iter().fold(0, |most, (_, count)| most.max(*count));
+        let by_lane = sorted_by_number(&counts, |(lane, _)| *lane);
+        let by_count = sorted_by_number(by_lane, |(_, count)| most - count);
+        let sources: Vec<u32> = by_count.iter().map(|(lane, _)| self.directory.places.of(*lane)).collect();
         let (mut is_idle, mut left) = (vec![true; sources.len()], Vec::new());
         for &place in &sources {
             is_idle.get_mut(place as usize).map_or_else(|| left.push(place), |idle| *idle = false);
@@ -21,8 +24,8 @@ impl State {
         left.sort_unstable();
         let displaced = (0..).zip(is_idle).filter(|(_, idle)| *idle).map(|(place, _)| place).zip(left);
         let moves = sources.into_iter().zip(0..).chain(displaced).filter(|(from, to)| from != to);
-        let mut moves = Vec::from_iter(moves);
-        moves.sort_unstable_by_key(|(from, _)| *from);
+        let moves = Vec::from_iter(moves);
+        let moves = Vec::from_iter(sorted_by_number(&moves, |(from, _)| *from).into_iter().copied());
         moves.iter().for_each(|(from, _)| changed.mark(*from));
         if !moves.is_empty() {
             self.move_lanes(&moves, threads);
@@ -35,20 +38,31 @@ impl State {
         places.extend(places.len() as u32..self.lanes() as u32);
         moves.iter().for_each(|(from, _)| moved.mark(*from));
         let directory = Arc::make_mut(&mut self.directory);
-        let blocks = Arc::make_mut(&mut self.blocks).iter_mut().zip(&mut directory.blocks).zip(moved.0);
+        let blocks =
+            Arc::make_mut(&mut self.blocks).iter_mut().zip(&mut directory.blocks).zip(moved.0.clone());
         let blocks = blocks.map(|((block, leaves), indices)| Slots { block, leaves, indices });
         let mut blocks = Vec::from_iter(blocks.filter(|slots| slots.indices != 0));
 
-        let mut lifted = threads.map(runs(&mut blocks, Slots::len), lift);
-        let mut arrivals = Vec::from_iter(moves.iter().map(|(_, to)| *to).zip(lifted.iter_mut().flatten()));
-        arrivals.iter().for_each(|(to, (_, past))| places[past.lane as usize] = *to);
-        arrivals.sort_unstable_by_key(|(to, _)| *to);
+        let (mut lifted, numbers): (Vec<_>, Vec<_>) =
+            threads.map(runs(&mut blocks, Slots::len), lift).into_iter().unzip();
+        moves.iter().zip(numbers.iter().flatten()).for_each(|((_, to), lane)| places[*lane as usize] = *to);
+        let mut arrivals = Vec::from_iter(std::iter::repeat_with(|| None).take(moves.len()));
+        // The places that are left are those that are filled, so a lane's turn to arrive is its new place's among them.
+        let mut before = Vec::with_capacity(moved.0.len());
+        moved.0.iter().fold(0, |count, indices| *before.push_mut(count) + indices.count_ones() as usize);
+        for (&(_, to), lane) in moves.iter().zip(lifted.iter_mut().flatten()) {
+            let (block, index) = (to as usize / BLOCK_LANES, to as usize % BLOCK_LANES);
+            arrivals[before[block] + rank(moved.0[block], index)] = Some(lane);
+        }
         let mut rest = &mut arrivals[..];
         let jobs = runs(&mut blocks, Slots::len).into_iter().map(|run| {
             (rest.split_off_mut(..run.iter().map(Slots::len).sum()).expect("as many come as leave"), run)
         });
         threads.map(jobs.collect(), |(arrivals, run)| {
-            for (slot, (_, (leaf, past))) in run.iter_mut().flat_map(Slots::each).zip(arrivals) {
+            arrivals.iter().flatten().for_each(|lane| fetch(&**lane));
+            for (slot, (leaf, past)) in
+                run.iter_mut().flat_map(Slots::each).zip(arrivals.iter_mut().flatten())
+            {
                 (*slot.0, *slot.1) = (*leaf, std::mem::take(past));
             }
         });
@@ -74,13 +88,14 @@ impl Slots<'_> {
     }
 }
 
-/// Takes the lanes out of their places. Pasts are moved, since a copy would touch all that they point to.
-fn lift(run: &mut [Slots<'_>]) -> Vec<(Leaf, Past)> {
+/// Takes the lanes out of their places, and lists their numbers. Pasts are moved, since a copy would touch all that they point to.
+fn lift(run: &mut [Slots<'_>]) -> (Vec<(Leaf, Past)>, Vec<u32>) {
     for Slots { block, leaves, indices } in &*run {
         leaves.leaves.fetch_items(*indices);
         block.pasts.fetch_items(*indices);
     }
     let mut lanes = Vec::with_capacity(run.iter().map(Slots::len).sum());
     lanes.extend(run.iter_mut().flat_map(Slots::each).map(|(leaf, past)| (*leaf, std::mem::take(past))));
-    lanes
+    let numbers = lanes.iter().map(|(_, past)| past.lane).collect();
+    (lanes, numbers)
 }

@@ -25,8 +25,14 @@ pub(crate) struct Carried(Option<Arc<[u8]>>);
 
 impl Carried {
     fn new(blobs: &[u8]) -> Self {
-        let carries = blobs.iter().any(|byte| *byte != 0);
-        Self(carries.then(|| [&Digest::of(Tag::Carry, blobs).0, blobs].concat().into()))
+        Self(blobs.iter().any(|byte| *byte != 0).then(|| {
+            let mut bytes = Arc::from_iter(std::iter::repeat_n(0, size_of::<Digest>() + blobs.len()));
+            let (digest, rest) =
+                Arc::get_mut(&mut bytes).expect("it is new").split_at_mut(size_of::<Digest>());
+            digest.copy_from_slice(&Digest::of(Tag::Carry, blobs).0);
+            rest.copy_from_slice(blobs);
+            bytes
+        }))
     }
 
     fn bytes(&self) -> &[u8] {
@@ -111,6 +117,12 @@ impl Past {
         fetch(self.waiting.bytes());
     }
 
+    /// Fetches what settling it reads.
+    #[inline]
+    pub(super) fn fetch_rungs(&self) {
+        [&self.spans, &self.waiting].into_iter().for_each(|carried| fetch(carried.bytes()));
+    }
+
     /// Fetches all that some lanes point to. It follows their peaks side by side, so that the cache misses overlap.
     pub fn fetch_whole<'a>(pasts: impl Iterator<Item = &'a Self> + Clone) {
         let mut peaks =
@@ -156,7 +168,8 @@ impl Past {
         if !is_due {
             return self.clone();
         }
-        let ((lower, higher), mut spans) = (self.spans.split(), Vec::new());
+        let room = 2 * (self.spans.bytes().len() + self.waiting.bytes().len()) + 1024;
+        let ((lower, higher), mut spans) = (self.spans.split(), Vec::with_capacity(room));
         let lower = plus(lower, plus(page, tally_loose(loose)));
         if parts == 0 {
             put(&Both::default(), &mut spans);

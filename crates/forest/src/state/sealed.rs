@@ -46,10 +46,8 @@ impl GatheredBlock {
     ) -> impl Iterator<Item = Unsealed<'a>> {
         let due = offsets(self.unsealed).filter(|index| block.lanes[*index].mask.count_ones() <= segments);
         let due = due.fold(0u128, |due, index| due | 1 << index);
-        self.unsealed ^= due;
-        let lanes = self.each().take_while(move |(index, _)| due >> index != 0);
-        let lanes = lanes.filter(move |(index, _)| due >> index & 1 == 1);
-        lanes.map(|(index, gathered)| Unsealed(&block.lanes[index], &block.pasts[index], gathered))
+        (self.unsealed, self.unsettled) = (self.unsealed ^ due, self.unsettled & !due);
+        self.some(due).map(|(index, gathered)| Unsealed(&block.lanes[index], &block.pasts[index], gathered))
     }
 }
 

@@ -24,6 +24,7 @@ use crate::Unavailable;
 use crate::directory::BLOCK_LANES;
 use crate::fetch::fetch;
 use crate::hashes::{GROUP, Hashes};
+use crate::integers::sorted_by_number;
 use crate::ladder::{Ladder, Of, Stored};
 use crate::links::Links;
 use crate::market::{Tables, tiles_before, tiles_ending};
@@ -216,23 +217,23 @@ impl PageFile {
     fn new(Front { header, lanes, ends }: Front, base: usize) -> Self {
         let entries = header.market_entries() as u32..ends.len() as u32;
         let notices = has_notices(&lanes).then(|| (ends.len() - 1, OnceLock::new()));
-        let mut listed: Vec<(u32, u32)> = match header.format() {
+        let listed: Vec<(u32, u32)> = match header.format() {
             Format::One => {
                 (0..).zip(entries).filter(|(_, at)| ends[*at as usize] > ends[*at as usize - 1]).collect()
             }
             Format::Two => lanes.into_iter().flatten().zip(entries.step_by(2)).collect(),
         };
         // Lanes that lie idle take no more room than those that trade.
-        listed.sort_unstable_by_key(|(lane, _)| *lane);
+        let listed = sorted_by_number(&listed, |(lane, _)| *lane);
         let most = NUMBERED_LANES.min(2 * listed.len());
         let (low, high) = listed.split_at(listed.partition_point(|(lane, _)| (*lane as usize) < most));
         let mut numbered = Vec::with_capacity(low.last().map_or(0, |(lane, _)| *lane as usize + 1));
-        for &(lane, entry) in low {
+        for &&(lane, entry) in low {
             numbered.resize_with(lane as usize, Loaded::default);
             numbered.push(Loaded { entry: Some(entry), ..Loaded::default() });
         }
         let listed =
-            high.iter().map(|&(lane, entry)| Listed { lane, entry, loaded: OnceLock::new() }).collect();
+            high.iter().map(|&&(lane, entry)| Listed { lane, entry, loaded: OnceLock::new() }).collect();
         Self { header, base, ends, numbered, listed, notices, loaded_bytes: 0.into(), memory: Vec::new() }
     }
 
