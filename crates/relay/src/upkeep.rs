@@ -14,6 +14,8 @@ use crate::shared::Shared;
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// What each query adds to the memory for history that proofs have read, and the most that all of them do.
 const CACHE_BYTES: (usize, usize) = (16 << 10, 2 << 30);
+/// The same for the quotes of long catch-ups. `journal/long-catch-ups.md` has what they save.
+const QUOTE_BYTES: (usize, usize) = (64 << 10, 512 << 20);
 
 /// Looks regularly and whenever it is `asked`, until the sender is dropped.
 pub(crate) fn run(shared: &Shared, follower: &Follower, asked: &Receiver<()>) {
@@ -30,9 +32,12 @@ pub(crate) fn run(shared: &Shared, follower: &Follower, asked: &Receiver<()>) {
 
 /// More queries read more symbols' history, and reading it anew for each first window would take most of the relay's time.
 fn size_cache(shared: &Shared) {
-    let added = (shared.census.held().queries as usize).saturating_mul(CACHE_BYTES.0).min(CACHE_BYTES.1);
-    let bytes = (LOADED_BYTES + added).min(shared.config.limits.cache_bytes);
-    shared.backlog.view().inspect(|view| view.archive().set_loaded_bytes(bytes));
+    let (queries, limit) = (shared.census.held().queries as usize, shared.config.limits.cache_bytes);
+    let earned = |(each, most)| queries.saturating_mul(each).min(most);
+    if let Some(view) = shared.backlog.view() {
+        view.archive().set_loaded_bytes((LOADED_BYTES + earned(CACHE_BYTES)).min(limit));
+        view.lend_to_quotes(earned(QUOTE_BYTES).min(limit / 4));
+    }
 }
 
 /// Takes up a renewed certificate, and reports the relay's health to the log and to `status`.

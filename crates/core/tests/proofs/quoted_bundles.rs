@@ -226,6 +226,41 @@ fn late_turns_and_short_catch_ups_need_none_either() {
 }
 
 #[test]
+fn nor_do_the_long_ones_of_lists_and_alerts_as_far_as_lent_memory_reaches() {
+    let caught_up = |lent_bytes| {
+        let world = World::lending(&calm(), EPOCHS, &[], lent_bytes);
+        let views = || [66, 77, 259].map(|head| &*world.views[head]).into_iter();
+        [LIST, SYMBOL, ALERT].map(|query| methods(&mut [quoting(&world, query, 66)], views()))
+    };
+    let [list, symbol, alert] = caught_up(usize::MAX);
+    assert_eq!([list, alert], [[Method::Quotes], [Method::Movers]]);
+    assert!(symbol.len() > 1, "one symbol is smaller by the directory: {symbol:?}");
+    assert!(caught_up(1 << 20).iter().all(|methods| methods.len() > 1));
+}
+
+#[test]
+fn long_catch_ups_from_lent_memory_are_exact() {
+    for seed in random::seeds(6).map(Seed) {
+        let rng = &mut StdRng::seed_from_u64(seed.0);
+        let trades = calm_market(rng, 40);
+        let amends = if seed.0 % 2 == 0 { Vec::new() } else { random::amendments(rng, &trades, 1..EPOCHS) };
+        let world = World::lending(&trades, EPOCHS, &amends, usize::MAX);
+        for _ in 0..30 {
+            let (query, first) = (list_or_alert(rng, &trades), rng.random_range(5..60));
+            let clients = &mut [quoting(&world, &query, first)];
+            for head in [first, first + rng.random_range(1..70), EPOCHS - 1] {
+                take_bundles(&world.views[head as usize], clients, rng.random_range(500..20_000));
+                if rng.random() {
+                    clients[0].fail_over();
+                }
+            }
+            clients[0].assert_exact();
+            assert!(clients[0].subscription.due().0 >= EPOCHS, "{query}");
+        }
+    }
+}
+
+#[test]
 fn a_subscriber_that_reads_no_quotes_gets_none() {
     let world = World::stamped(&calm(), EPOCHS);
     let mut clients = [LIST, SYMBOL, ALERT].map(|query| world.subscribe(query, 66));

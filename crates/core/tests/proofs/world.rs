@@ -108,13 +108,19 @@ impl World {
         stints: &[Range<u64>],
         amends: &[Amend],
     ) -> Self {
-        Self::with_lags((feed, upgrade), trades, epochs, keys, stints, amends, Lags::default())
+        Self::with_lags((feed, upgrade, 0), trades, epochs, keys, stints, amends, Lags::default())
+    }
+
+    /// A feed with a stint and these amendments, at a relay that lends so much memory to older quotes.
+    pub fn lending(trades: &[Trade], epochs: u64, amends: &[Amend], bytes: usize) -> Self {
+        let (node, stints) = ((random::feed(), 0, bytes), std::slice::from_ref(&(0..3)));
+        Self::with_lags(node, trades, epochs, &[(1, 0)], stints, amends, Lags::default())
     }
 
     /// A feed with a stint, which signs its sources' progress from just before they are first named.
     pub fn watched(trades: &[Trade], epochs: u64, lags: Lags) -> Self {
         Self::with_lags(
-            (random::feed(), 0),
+            (random::feed(), 0, 0),
             trades,
             epochs,
             &[(1, 0)],
@@ -125,7 +131,7 @@ impl World {
     }
 
     fn with_lags(
-        (feed, upgrade): (Feed, u64),
+        (feed, upgrade, lent_bytes): (Feed, u64, usize),
         trades: &[Trade],
         epochs: u64,
         keys: &[(u32, u64)],
@@ -138,6 +144,7 @@ impl World {
         let signers = keys.iter().map(|(serial, first)| signer(&feed, *serial, Epoch(*first), Epoch::MAX));
         let (dir, signers) = (tempfile::tempdir().unwrap(), Vec::from_iter(signers));
         let mut forest = Forest::create(dir.path(), feed, Retention::FOR_EVER).unwrap();
+        forest.view().lend_to_quotes(lent_bytes);
         let mut rest = trades;
         let mut extend = |epoch: Epoch| {
             let count = rest.partition_point(|trade| trade.time_ns < feed.end_ns(epoch));

@@ -23,6 +23,8 @@ mod tree;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use tickproof_core::proof::quote::{Quote, Salt};
 use tickproof_core::proof::quoted::{SignedStatement, Statement};
@@ -38,10 +40,12 @@ use self::tree::{MAX_SLOTS, SaltedTree};
 use crate::View;
 use crate::threads::Threads;
 
-/// The most edges remembered: a catch-up of ten seconds, and the step before it.
-const MAX_EDGES: usize = 112;
+/// The edges that every node remembers: a catch-up of ten seconds, and the step before it.
+pub(crate) const RECENT_EDGES: u64 = 112;
 /// About the most memory for them, which is enough for all of them if 20,000 symbols trade.
-const MAX_BYTES: usize = 192 << 20;
+const RECENT_BYTES: usize = 192 << 20;
+/// The most edges remembered in memory that [was lent](View::lend_to_quotes): two minutes more.
+const MAX_EDGES: u64 = RECENT_EDGES + 1200;
 
 /// The quotes and movers of one edge, which this node has derived and the exchange has signed.
 pub struct Quotes {
@@ -197,6 +201,8 @@ pub(crate) struct Quoted {
     /// The key and the stint of its newest epoch.
     signer: (u32, Stint),
     bytes: usize,
+    /// Shared with the views that follow.
+    lent_bytes: Arc<AtomicUsize>,
 }
 
 impl Quoted {
@@ -213,8 +219,11 @@ impl Quoted {
         self.bytes += quotes.as_ref().map_or(0, bytes);
         self.served.extend(quotes.map(Arc::new));
         self.signer = (head.head.serial, stint);
-        let is_old = |old: &Quotes| old.edge() + MAX_EDGES as u64 <= head.head.epoch.0 + 1;
-        while let Some(old) = self.served.pop_front_if(|old| self.bytes > MAX_BYTES || is_old(old)) {
+        let limits = [(RECENT_EDGES, RECENT_BYTES), (MAX_EDGES, self.lent_bytes.load(Relaxed))];
+        let fits = |old: &Quotes, bytes| {
+            limits.iter().any(|(edges, most)| old.edge() + edges > head.head.epoch.0 + 1 && bytes <= *most)
+        };
+        while let Some(old) = self.served.pop_front_if(|old| !fits(old, self.bytes)) {
             self.bytes -= bytes(&old);
         }
     }
@@ -236,6 +245,12 @@ impl View {
         // Only edges without quotes make it lie later than its age says.
         let later = served.range(served.len().saturating_sub(age + 1)..);
         later.map(|it| &**it).find(|it| it.edge() >= edge).filter(|it| it.edge() == edge)
+    }
+
+    /// Lets the views that follow remember older quotes in about so much memory, for long catch-ups. A smaller figure changes
+    /// nothing, since a relay has fewest subscribers just before a crowd returns.
+    pub fn lend_to_quotes(&self, bytes: usize) {
+        self.quoted.lent_bytes.fetch_max(bytes, Relaxed);
     }
 
     /// What became of those of the newest epoch.

@@ -194,7 +194,7 @@ fn quotes_and_movers_are_those_of_the_trades_for_as_long_as_they_are_remembered(
         for view in &views {
             let (edge, own) = (view.end().0, view.quotes(view.end().0).unwrap());
             exchange.check(view, own);
-            let is_remembered = edge + MAX_EDGES as u64 > newest.end().0;
+            let is_remembered = edge + RECENT_EDGES > newest.end().0;
             assert_eq!(newest.quotes(edge).map(std::ptr::from_ref), is_remembered.then_some(own as _));
             assert!(view.quotes(edge + 1).is_none());
         }

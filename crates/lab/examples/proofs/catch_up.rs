@@ -41,6 +41,7 @@ pub fn run(mut workload: Workload, subscribers: u64, gaps_ms: &[u64]) -> Result<
     let history = workload.history.as_millis() as u64 / EPOCH_MS;
     workload.market.burst.clear();
     let mut tape = Tape::new(Market::new(&workload.market, workload.seed)?, history)?;
+    tape.forest.view().lend_to_quotes(512 << 20);
     let groups = workload.subscribers.iter().map(|group| Template::new(&group.interest(), &tape.market));
     let templates: Vec<_> = groups.collect::<Result<_>>()?;
     let seat = |number: u64| {

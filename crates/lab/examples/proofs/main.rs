@@ -6,7 +6,7 @@
 //! relay's live threads. `-- stages RATE SYMBOLS EPOCHS [LISTED]` times each stage of an epoch's way to a relay.
 //! `-- texts RATE SYMBOLS PERCENT QUERY…` times each query on a market with that percentage of odd lots.
 //! `-- account WORKLOAD [SUBSCRIBERS] [SECONDS] [SEED]` counts each group's bytes, sends and packets, with churn.
-//! `-- catch-up WORKLOAD [SUBSCRIBERS]` times a crowd that has missed from half a second to half a minute.
+//! `-- catch-up WORKLOAD [SUBSCRIBERS]` times a crowd that has missed from half a second to a minute.
 //! With `SIGN_PROGRESS=1` in the environment, the feed signs its publishers' progress.
 
 mod account;
@@ -60,7 +60,7 @@ fn main() -> Result<()> {
         }
         "catch-up" => {
             let workload = Workload::load(Path::new(args.get(1).context("name a workload file")?))?;
-            catch_up::run(workload, number(2, 5000)?, &[500, 1000, 2000, 3000, 5000, 10_000, 30_000])
+            catch_up::run(workload, number(2, 5000)?, &[500, 1000, 2000, 3000, 5000, 10_000, 30_000, 60_000])
         }
         "serve" => {
             let workload = Workload::load(Path::new(args.get(1).context("name a workload file")?))?;

@@ -13,10 +13,12 @@ use tickproof_core::query::{Bounds, Filter, Overlap};
 use super::super::{REPLAYED_STEP, Stream};
 use crate::View;
 use crate::fetch::fetch;
-use crate::quotes::Quotes;
+use crate::quotes::{Quotes, RECENT_EDGES};
 
 /// With a step under [`REPLAYED_STEP`], one walk of the trees is smaller than more frames than this.
 const MAX_SHORT_STEPS: u64 = 3;
+/// With fewer lanes it is smaller than a long catch-up's frames at any step, since each query then has frames of its own.
+const LEAST_REPLAYED_LANES: usize = 3;
 
 /// What quotes and movers have left a subscriber with.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -155,7 +157,9 @@ impl Stream {
                 return idle;
             }
         }
-        if plan.step < REPLAYED_STEP && last - next >= MAX_SHORT_STEPS * plan.step {
+        if plan.step < REPLAYED_STEP && last - next >= MAX_SHORT_STEPS * plan.step
+            || self.lanes.len() < LEAST_REPLAYED_LANES && last - next >= RECENT_EDGES
+        {
             return None;
         }
         let (quotes, pass) = (self.quotes_at(view, next)?, Pass::entering(plan, schedule, from, next));
