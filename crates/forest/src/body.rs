@@ -22,6 +22,7 @@ use tickproof_core::{
     Word,
 };
 
+use crate::hashes::Hashes;
 use crate::threads::Threads;
 use crate::{GENUINE, notice};
 
@@ -307,12 +308,14 @@ impl Body {
         }
         let check = |(market, child): (_, Child)| {
             let mut job = Rebuild { market, ..Rebuild::new(self, child.place.range(), 0) };
-            job.check(&child).map(|()| job.segments)
+            job.check(&child).map(|()| job.finish())
         };
-        for segments in threads.map(top.jobs, check) {
-            top.segments.append(&mut segments?);
+        let checked = threads.map(std::mem::take(&mut top.jobs), check);
+        let mut segments = top.finish();
+        for more in checked {
+            segments.append(&mut more?);
         }
-        Ok((top.segments, trailer))
+        Ok((segments, trailer))
     }
 }
 
@@ -374,7 +377,7 @@ impl<'a> Rebuild<'a> {
         while (self.offset() as usize) < child.place.range().end {
             match Node::read(&mut self.reader)? {
                 Node { tag: Tag::Symbol, label } if label.len() > self.market.len() => {
-                    self.segment(utf8(label)?, child.depth.below(Tag::Symbol)?)?;
+                    self.step_over(utf8(label)?)?;
                 }
                 Node { tag: Tag::Sum, .. } => _ = (Digest::decode(&mut self.reader)?, self.reader.varint()?),
                 Node { tag: Tag::List, .. } => {}
@@ -382,6 +385,37 @@ impl<'a> Rebuild<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Lists one of those without its digest.
+    fn step_over(&mut self, name: &'a str) -> Result<(), Malformed> {
+        let (offset, bytes) = (self.offset(), self.reader.rest());
+        let (root, node, _) = closed_root(bytes)?;
+        self.reader.take(root.len())?;
+        match node.tag {
+            Tag::Sum => _ = self.reader.blob()?,
+            Tag::Trades => {}
+            _ => return Err(Malformed("a segment has no summary")),
+        }
+        let (place, market) = (Place { offset, len: self.offset() - offset }, self.market);
+        let (bytes, digest) = (&bytes[..place.len as usize], Digest::default());
+        self.segments.push(Segment { name, market, place, digest, bytes, root });
+        Ok(())
+    }
+
+    /// Gives the segments. Those of a body that was hashed before get their digests only here, sixteen at a time.
+    fn finish(mut self) -> Vec<Segment<'a>> {
+        if self.is_hashed {
+            Hashes::with(|hashes| {
+                for (_, root, child) in
+                    self.segments.iter().map(|it| closed_root(it.root).expect("it was read"))
+                {
+                    hashes.add(|input| root.put_hashed(child.as_slice(), input));
+                }
+                self.segments.iter_mut().zip(hashes.finish()).for_each(|(it, digest)| it.digest = digest);
+            });
+        }
+        self.segments
     }
 
     fn offset(&self) -> u32 {

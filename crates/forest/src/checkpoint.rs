@@ -22,6 +22,8 @@ use crate::{SignedEpoch, Sink};
 
 /// About what an idle lane takes in a checkpoint.
 const LANE_BYTES: usize = 200;
+/// About what a lane that trades adds to that, and the most lanes that are taken to trade.
+const TRADING: (usize, u32) = (800, 1 << 16);
 /// About how much of it is encoded at a time, and how many lanes' memory is fetched together.
 const PIECE_BYTES: usize = 64 << 10;
 const FETCHED_LANES: u32 = 32;
@@ -29,6 +31,8 @@ const FETCHED_LANES: u32 = 32;
 const KEPT_BYTES: usize = 64 << 20;
 /// Comes before the logs of amendments, in the place of a stint's two epochs. No stint resumes at epoch 0.
 const LOGS_FOLLOW: [u8; 2] = [0, 0];
+/// The most pages that are replayed to spare a checkpoint of those lanes.
+const MOST_SKIPPED_PAGES: u64 = 2;
 /// Replaying an empty page takes about as long as storing this much.
 const REPLAYED_PAGE_BYTES: u64 = 256 << 10;
 
@@ -66,8 +70,15 @@ impl Checkpoint {
     /// Whether to store it, so many pages and bytes after the last that was stored. It grows with the symbols listed,
     /// whether they trade or not, so it is stored only once replaying the rest would cost as much.
     pub fn is_worth_storing(&self, pages: u64, bytes: usize) -> bool {
-        pages.saturating_mul(REPLAYED_PAGE_BYTES).saturating_add(bytes as u64)
-            >= u64::from(self.latest.head.head.lanes) * LANE_BYTES as u64
+        replayed(pages, bytes) >= u64::from(self.latest.head.head.lanes) * LANE_BYTES as u64
+    }
+
+    /// The same for a forest's own. In a wide market it would otherwise be half of all that a relay writes, and a start replays
+    /// at most two pages more for it.
+    pub(crate) fn is_worth_a_file(&self, pages: u64, bytes: usize) -> bool {
+        let trading = u64::from(self.latest.head.head.lanes.min(TRADING.1)) * TRADING.0 as u64;
+        self.is_worth_storing(pages, bytes)
+            && (pages > MOST_SKIPPED_PAGES || replayed(pages, bytes) >= trading)
     }
 
     /// The length of its encoding, and what passes that on piece by piece. A million symbols take 140 MB.
@@ -159,6 +170,11 @@ impl Checkpoint {
             && is_encoded_as(&state, &trees);
         if genuine { Ok((state, self.latest.clone())) } else { Err(Rejection::WrongRoot) }
     }
+}
+
+/// What replaying so many pages and bytes costs, in bytes that could be stored meanwhile.
+fn replayed(pages: u64, bytes: usize) -> u64 {
+    pages.saturating_mul(REPLAYED_PAGE_BYTES).saturating_add(bytes as u64)
 }
 
 fn encoded(state: &State) -> Vec<u8> {

@@ -6,6 +6,9 @@ use std::sync::Arc;
 
 use branches::prefetch_read_data;
 
+/// Where each row takes little work, one is fetched while this many others still come before it.
+pub(crate) const ROWS_AHEAD: usize = 16;
+
 const LINE_BYTES: usize = 64;
 /// From here on the processor follows a run of reads by itself.
 const RUN_BYTES: usize = 1024;

@@ -196,7 +196,7 @@ impl Forest {
             let synced =
                 (pages.saturating_sub(MAX_UNSYNCED_FILES as u64 / 2), bytes - bytes.min(MAX_UNSYNCED_BYTES));
             let is_enough = !self.archive().has_milestones()
-                && self.view.checkpoint().is_some_and(|it| it.is_worth_storing(synced.0, synced.1));
+                && self.view.checkpoint().is_some_and(|it| it.is_worth_a_file(synced.0, synced.1));
             let Some(signed) =
                 more.remove(&end).or_else(|| if is_enough { None } else { self.view.epoch(end).ok() })
             else {

@@ -18,13 +18,13 @@ use tickproof_core::proof::totals::Totals;
 use tickproof_core::{Digest, Epoch, Format, Hasher, Tag, Word, format1};
 
 pub(crate) use self::memo::{Memo, Piece};
+use self::table::Spare;
 pub(crate) use self::table::Table;
-use self::table::{ROWS_AHEAD, Spare};
 use self::tiles::{Tile, Tiles, waiting_heights};
 pub(crate) use self::tiles::{tiles_before, tiles_ending};
 pub(crate) use self::tree::{Item, leaf};
 use crate::Tree;
-use crate::fetch::fetch;
+use crate::fetch::{ROWS_AHEAD, fetch};
 use crate::hashes::column_digests;
 use crate::integers::sorted_by_number;
 use crate::names::Names;

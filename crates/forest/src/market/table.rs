@@ -9,14 +9,12 @@ use tickproof_core::proof::table::read_changes;
 use tickproof_core::proof::totals::{Depth, Totals};
 use tickproof_core::{Format, format1};
 
-use crate::fetch::fetch;
+use crate::fetch::{ROWS_AHEAD, fetch};
 use crate::write::{put_changed, put_changes, put_difference};
 
 /// The lanes whose rows are found in a list. Tiles are in the order of lanes, and so read that in order.
 const LISTED_LANES: usize = 1 << 17;
 const NO_ROW: u32 = u32::MAX;
-/// A row is fetched when this many others are still to be changed before it.
-pub(super) const ROWS_AHEAD: usize = 12;
 
 #[derive(Clone, Debug, Default)]
 struct Lanes {

@@ -12,7 +12,7 @@ use super::trail::{GROUP_LANES, Moves, Pass, SHARE_LANES, Trail, members};
 use super::tree::MAX_SLOTS;
 use crate::PAGE_EPOCHS;
 use crate::directory::{Directory, Places};
-use crate::fetch::fetch;
+use crate::fetch::{ROWS_AHEAD, fetch};
 use crate::hashes::Hashes;
 use crate::logs::Logs;
 use crate::names::Names;
@@ -293,7 +293,6 @@ impl<'a> Builder<'a> {
 
     /// Completes the sheet and the digests, and returns the lanes that have reached furthest.
     fn take_in(&mut self, shares: Vec<Share>) -> Furthest {
-        const SLOTS_AHEAD: usize = 16;
         let (Self { sheet: Sheet { edge, rows, changes, .. }, digests, .. }, mut furthest) =
             (self, Furthest::default());
         let mut all = Changes {
@@ -304,7 +303,7 @@ impl<'a> Builder<'a> {
             for (nth, (&(slot, Row { totals, bars, next }), digest)) in
                 share.rows.iter().zip(share.digests).enumerate()
             {
-                if let Some((later, _)) = share.rows.get(nth + SLOTS_AHEAD) {
+                if let Some((later, _)) = share.rows.get(nth + ROWS_AHEAD) {
                     fetch(&rows[*later as usize]);
                     fetch(&digests[*later as usize]);
                 }

@@ -12,7 +12,7 @@ use crate::directory::BLOCK_LANES;
 use crate::fetch::fetch;
 
 /// By the epochs that are left of the page: the most segments of a lane that is unlikely to trade again in those.
-const QUIET_SEGMENTS: [u32; 7] = [0, 10, 5, 3, 2, 1, 1];
+const QUIET_SEGMENTS: [u32; 7] = [0, 18, 5, 3, 2, 1, 1];
 /// Lanes take turns over this many of a page's epochs to be settled.
 const SETTLING_EPOCHS: usize = 26;
 /// About how many lanes are taken at a time. An epoch that comes meanwhile waits for that many.

@@ -158,9 +158,13 @@ impl Gathered {
         }
     }
 
-    /// Fetches what ending its page reads.
-    pub fn fetch_page(&self) {
+    /// Fetches its rows so far.
+    pub fn fetch_columns(&self) {
         self.columns.labels().iter().chain([&self.places]).for_each(|bytes| fetch(&bytes[..]));
+    }
+
+    /// Fetches what else ending its page reads.
+    pub fn fetch_page(&self) {
         self.fetch_tallies();
         self.settled.iter().for_each(Past::fetch);
     }

@@ -11,9 +11,10 @@ use super::block::{Block, Lane};
 use super::gathered::{Gathered, GatheredBlock};
 use super::past::Past;
 use crate::fetch::fetch;
+use crate::hashes::{GROUP, Hashes};
 use crate::integers::offsets;
 use crate::ladder::{Both, Ladders, Of, SPAN_HEIGHT, SPAN_TRADES, tally_loose};
-use crate::span::EMPTY;
+use crate::span::{EMPTY, Peak};
 use crate::store::Record;
 
 /// What a lane's page comes to, unless the lane trades again in it.
@@ -52,31 +53,56 @@ impl GatheredBlock {
 }
 
 /// Seals what the `lanes` have gathered of `page`.
-pub(super) fn seal_all(mut lanes: &mut [Unsealed<'_>], page: u64, format: Format) {
-    while let Some(Unsealed(lane, past, gathered)) = lanes.split_off_first_mut() {
-        // Each of the next three lanes is fetched one pointer further.
-        if let Some(Unsealed(_, past, gathered)) = lanes.get(2) {
+pub(super) fn seal_all(lanes: &mut [Unsealed<'_>], page: u64, format: Format) {
+    for group in lanes.chunks_mut(GROUP) {
+        // Each step follows one pointer further, so that its cache misses overlap.
+        for Unsealed(lane, past, gathered) in &*group {
+            fetch(*lane);
             fetch(*past);
             fetch(&**gathered);
         }
-        if let Some(Unsealed(_, past, gathered)) = lanes.get(1) {
+        for Unsealed(_, past, gathered) in &*group {
             past.fetch();
-            gathered.fetch_page();
+            gathered.fetch_columns();
         }
-        lanes.first().and_then(|Unsealed(_, past, _)| past.peaks.newest()).inspect(|peak| peak.fetch_span());
-        gathered.sealed = Some(seal(lane, past, gathered, page, format));
+        group.iter().flat_map(|Unsealed(_, past, _)| past.peaks.newest()).for_each(Peak::fetch_span);
+        group[0].2.fetch_page();
+        for (nth, digests) in column_digests(group).into_iter().enumerate().take(group.len()) {
+            group.get(nth + 1).inspect(|Unsealed(.., next)| next.fetch_page());
+            let Unsealed(lane, past, gathered) = &mut group[nth];
+            gathered.sealed = Some(seal(lane, past, gathered, digests, page, format));
+        }
     }
 }
 
+/// For each of some lanes, the digest of each column, which covers the columns after it.
+fn column_digests(lanes: &[Unsealed<'_>]) -> [[Digest; COLUMNS]; GROUP] {
+    let mut all = [[*EMPTY; COLUMNS]; GROUP];
+    Hashes::with(|hashes| {
+        for at in (0..COLUMNS).rev() {
+            for (Unsealed(.., gathered), digests) in lanes.iter().zip(&all) {
+                let column = Node { tag: Tag::Column, label: &gathered.columns.labels()[at] };
+                hashes.add(|input| column.put_hashed(&[*digests.get(at + 1).unwrap_or(&EMPTY)], input));
+            }
+            all.iter_mut().zip(hashes.finish()).for_each(|(digests, digest)| digests[at] = digest);
+        }
+    });
+    all
+}
+
 /// More segments can still be added to `gathered` afterwards.
-fn seal(lane: &Lane, past: &Past, gathered: &mut Gathered, page: u64, format: Format) -> Sealed {
+fn seal(
+    lane: &Lane,
+    past: &Past,
+    gathered: &mut Gathered,
+    digests: [Digest; COLUMNS],
+    page: u64,
+    format: Format,
+) -> Sealed {
     let ((rungs, loose), Gathered { summary, columns, places, ladders: stored, settled, .. }) =
         (gathered.rungs(), gathered);
     let segments_len = stored.len();
-    let (labels, mut digests, links) = (columns.labels(), [*EMPTY; COLUMNS + 1], lane.chains[1]);
-    for (at, label) in labels.iter().enumerate().rev() {
-        digests[at] = Node { tag: Tag::Column, label }.digest(&[digests[at + 1]]);
-    }
+    let (labels, links) = (columns.labels(), lane.chains[1]);
 
     let (mut listed, mut blobs) = (Vec::new(), Vec::new());
     let mut hang = |height: u8, rungs: &Both, by_time: Digest, blobs: &mut Vec<u8>| {

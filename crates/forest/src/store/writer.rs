@@ -304,7 +304,7 @@ impl Shared {
                 let is_awaited = self.backlog.lock().is_awaited();
                 // A start replays the trades since the stored one, so it must be replaced well before they expire.
                 let is_old = 2 * since.0 * PAGE_EPOCHS >= archive.shelf.lock().retention.trades_epochs;
-                if is_awaited || is_old || checkpoint.is_worth_storing(since.0, since.1) {
+                if is_awaited || is_old || checkpoint.is_worth_a_file(since.0, since.1) {
                     archive.write_checkpoint(checkpoint)?;
                     since = (0, 0);
                 }

@@ -5,6 +5,8 @@ use tickproof_core::proof::packed::hop::put_idle;
 use tickproof_core::proof::table::PRICE_CHANGE;
 use tickproof_core::proof::totals::{Depth, Totals};
 
+use crate::fetch::{ROWS_AHEAD, fetch};
+
 /// Appends what turns the earlier totals `old` into `new`. It is a zero byte if nothing has traded.
 #[inline]
 pub fn put_change(new: &Totals, old: &Totals, depth: Depth, out: &mut Vec<u8>) {
@@ -25,7 +27,8 @@ pub fn put_changes(old: &[Totals], new: &[Totals], depth: Depth, out: &mut Vec<u
 /// The same in every column, given the rising rows that have `changed` or are new.
 pub(crate) fn put_changed(old: &[Totals], new: &[Totals], changed: &[usize], out: &mut Vec<u8>) {
     let mut next = 0;
-    for &row in changed {
+    for (nth, &row) in changed.iter().enumerate() {
+        changed.get(nth + ROWS_AHEAD).and_then(|later| old.get(*later)).into_iter().for_each(fetch);
         put_idle((row - std::mem::replace(&mut next, row + 1)) as u64, out);
         put_change(&new[row], old.get(row).unwrap_or(&Totals::ZERO), Depth::Turnover, out);
     }
