@@ -8,7 +8,9 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 
 /// From these many microseconds of work on, a few threads share it, and then many. Each thread that is woken costs
 /// CPU, so less work does not repay them.
-const SHARED_MICROS: [usize; 2] = [3000, 16_000];
+const SHARED_MICROS: [usize; 2] = [3000, 8000];
+/// The least that a relay shares out. That is a burst, a page's end or a very wide market.
+const THRIFTY_MICROS: usize = 16_000;
 
 /// Apart from the global pool, which has a thread for each core and may be busy indexing the next epoch.
 static FEW: LazyLock<Option<ThreadPool>> = LazyLock::new(|| pool(1, 4));
@@ -40,9 +42,9 @@ impl Threads {
         Self::new(micros.saturating_mul(4))
     }
 
-    /// The same as [`Self::new`], but none for an ordinary epoch. A relay's CPU is what its company pays for, and sharing adds half to it.
+    /// The same as [`Self::new`], but none for an ordinary epoch. A relay's CPU is what its company pays for, and sharing adds to it.
     pub fn thrifty(micros: usize) -> Self {
-        if micros < SHARED_MICROS[1] { Self::NONE } else { Self::new(micros) }
+        if micros < THRIFTY_MICROS { Self::NONE } else { Self::new(micros) }
     }
 
     pub fn are_several(self) -> bool {
