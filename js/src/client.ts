@@ -14,6 +14,7 @@ import {
 } from "./options.js";
 import { isA, UNWRAPPED, unwrapThis } from "./realms.js";
 import type { Stats } from "./stats.js";
+import { type Fetched, fetchToken, secretOf } from "./tokens.js";
 import { type NumberedCursor, type Query, Verifier } from "./verifier.js";
 import { type Step, TAKEN_OVER, Wait } from "./wait.js";
 
@@ -75,6 +76,8 @@ export class Client implements AsyncIterableIterator<ClientEvent, undefined> {
   readonly #missed: ClientEvent[] = [];
   #failure: Error | undefined;
   #isScheduled = false;
+  /** For a closed feed, gets the next token. */
+  #fetchToken: (() => Promise<Fetched>) | undefined;
   #timer: ReturnType<typeof setTimeout> | undefined;
   #timerAtMs = Infinity;
 
@@ -94,6 +97,7 @@ export class Client implements AsyncIterableIterator<ClientEvent, undefined> {
     const { prefer, signal, record = false, unconfirmed = false, keepOpen = false } = options;
     const relays = options.relays?.length === 0 ? undefined : options.relays;
     const [from, cursor] = [fromText(options.from), JSON.stringify(options.cursor ?? undefined)];
+    const secret = secretOf(options.token, options.tokenKey);
     const [text, module] = await Promise.all([feed, Module.load(options.wasm)]);
     if (typeof text !== "string") throw new TypeError("give the feed file's text, as a string");
     signal?.throwIfAborted();
@@ -101,6 +105,10 @@ export class Client implements AsyncIterableIterator<ClientEvent, undefined> {
       new Verifier(module, { feed: text, queries, from, relays, prefer, cursor, record, unconfirmed }),
       keepOpen,
     );
+    if (secret) {
+      const key = client.#open().holdKey(secret);
+      client.#fetchToken = fetchToken.bind(null, options.token!, key, client.#life.signal);
+    }
     const close = () => client.close();
     signal?.addEventListener("abort", close);
     // As an option of that call, it would have to be of the same realm as `signal`.
@@ -345,6 +353,7 @@ export class Client implements AsyncIterableIterator<ClientEvent, undefined> {
       const isAllHandled = this.#handlers.size > 0 && this.#handlers.size === this.#queries.size;
       const held = this.#waiter && (this.#takeUnseen() ?? this.#notices.shift());
       const event = held ?? (this.#waiter || isAllHandled ? verifier.pollEvent() : undefined);
+      if (this.#fetchToken && verifier.pollToken()) void this.#renew(this.#fetchToken);
       this.#act(verifier);
       this.#setTimer(verifier.timeoutMs());
       if (event?.event === "rewritten") {
@@ -384,6 +393,13 @@ export class Client implements AsyncIterableIterator<ClientEvent, undefined> {
     if (reset) taken.first = epoch;
     if (amended) taken.sizes.set(epoch, verifier.cursor()[2][query]?.size);
     if (taken.sizes.size > AMENDED_KEPT) taken.sizes.delete(taken.sizes.keys().next().value!);
+  }
+
+  async #renew(fetch: () => Promise<Fetched>): Promise<void> {
+    // The application's function must not run in the midst of a turn, which it could close.
+    const fetched = await Promise.resolve().then(fetch);
+    this.#verifier?.handleToken(fetched);
+    this.#schedule();
   }
 
   /** Passes on one piece from each connection, and returns whether there was any. */

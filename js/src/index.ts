@@ -7,6 +7,7 @@ export type { From, Options, SubscribeOptions } from "./options.js";
 export type { Stats } from "./stats.js";
 export type { State, Store } from "./store.js";
 export { Stores, type StoresOptions } from "./stores.js";
+export type { TokenKey, TokenSource } from "./tokens.js";
 export { TradeWindow } from "./trade-window.js";
 export type { Query } from "./verifier.js";
 export { type Recorded, verify } from "./verify.js";

@@ -32,6 +32,9 @@ interface Exports {
   pause(client: number, query: number, nowMs: number): void;
   resume(client: number, query: number, nowMs: number): void;
   retry_now(client: number, nowMs: number): void;
+  hold_key(client: number): Flag;
+  poll_token(client: number): Flag;
+  handle_token(client: number, hasFailed: Flag, nowMs: number): void;
   cursor(client: number): Flag;
   stats(client: number, nowMs: number): Flag;
   take_recording(client: number): Flag;

@@ -9,7 +9,10 @@ import { checkOptions, fromText, type Options } from "./options.js";
 /** A `Date`, RFC 3339 text, or nanoseconds as a `bigint` or as text. */
 export type Time = Date | string | bigint;
 
-export interface QueryOptions extends Pick<Options, "relays" | "prefer" | "unconfirmed" | "signal" | "wasm"> {
+export interface QueryOptions extends Pick<
+  Options,
+  "relays" | "prefer" | "unconfirmed" | "token" | "tokenKey" | "signal" | "wasm"
+> {
   /** The interval's first instant. The query then has no `WINDOW`. */
   start?: Time;
   /** The first instant after the interval. */
@@ -54,6 +57,8 @@ async function ask(feed: string, query: string, options: QueryOptions, takesPart
     "relays",
     "prefer",
     "unconfirmed",
+    "token",
+    "tokenKey",
     "signal",
     "wasm",
   ]);

@@ -3,6 +3,7 @@
 import type { Cursor } from "./cursor.js";
 import type { QueryEvent } from "./events.js";
 import type { Wasm } from "./module.js";
+import type { TokenKey, TokenSource } from "./tokens.js";
 import { isA } from "./realms.js";
 
 /**
@@ -34,6 +35,10 @@ export interface Options {
   record?: boolean;
   /** Takes past results even while the exchange is down, although it may have given their history up. */
   unconfirmed?: boolean;
+  /** For a closed feed. It is called at the start, and again before the last token expires. */
+  token?: TokenSource;
+  /** The key that those tokens name. By default the client makes one. */
+  tokenKey?: TokenKey;
   /** Lets the iteration go on while there is no query. */
   keepOpen?: boolean;
   /** Closes the client. */
@@ -49,6 +54,8 @@ export const OPTIONS = [
   "cursor",
   "record",
   "unconfirmed",
+  "token",
+  "tokenKey",
   "keepOpen",
   "signal",
   "wasm",

@@ -6,6 +6,7 @@ import type { ClientEvent, Column, TradesResult } from "./events.js";
 import type { End } from "./link.js";
 import type { Module } from "./module.js";
 import type { Stats } from "./stats.js";
+import { keyText, type Fetched } from "./tokens.js";
 
 export type Action =
   | { kind: "connect"; link: number; relay: string }
@@ -95,6 +96,22 @@ export class Verifier {
 
   retryNow(): void {
     this.#calls.retry_now(this.#id, this.#clock.now());
+  }
+
+  /** Returns the key's public half. */
+  holdKey(secret: Uint8Array): string {
+    this.#module.write(secret);
+    this.#calls.hold_key(this.#id);
+    return keyText(this.#module.bytes());
+  }
+
+  pollToken(): boolean {
+    return this.#calls.poll_token(this.#id) === 1;
+  }
+
+  handleToken(fetched: Fetched): void {
+    this.#module.write("token" in fetched ? fetched.token : fetched.failure);
+    this.#calls.handle_token(this.#id, "token" in fetched ? 0 : 1, this.#clock.now());
   }
 
   cursor(): NumberedCursor {

@@ -12,6 +12,7 @@ mod publish;
 mod recording;
 mod session;
 mod submission;
+mod tokens;
 mod witness;
 
 use pyo3::prelude::*;
@@ -30,6 +31,7 @@ mod _native {
         publish::{Outbox, PublishError},
         recording::{RecordingError, verify},
         session::{Session, query_over},
+        tokens::TokenRequest,
         witness::Witness,
     };
 }

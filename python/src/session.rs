@@ -24,6 +24,7 @@ use crate::bookmark::Bookmark;
 use crate::errors::{file_error, load_error, query_error, value_error};
 use crate::fork;
 use crate::offer::{Parts, Windows};
+use crate::tokens::{Requests, TokenRequest, tokens};
 use crate::witness::{Cause, Testimony, Witness};
 
 #[pyclass(frozen, module = "tickproof._native")]
@@ -33,6 +34,7 @@ pub struct Session {
     state: Arc<Mutex<Option<State>>>,
     /// Whether an exception has ended a loop over the events since one was last asked for.
     loops: Testimony,
+    token_requests: Requests,
     process: u32,
 }
 
@@ -49,6 +51,9 @@ struct Settings {
     tls_ca: Option<PathBuf>,
     datagrams: bool,
     unconfirmed: bool,
+    token_file: Option<PathBuf>,
+    has_token_function: bool,
+    token_key: Option<PathBuf>,
 }
 
 pub struct State {
@@ -89,8 +94,20 @@ type Handed = (u64, Parts, Option<Testimony>);
 impl Session {
     #[new]
     fn new(feed: PathBuf, queries: Vec<String>, settings: Settings) -> PyResult<Self> {
-        let Settings { relays, prefer, start, cursor, place, record, tls_ca, datagrams, unconfirmed } =
-            settings;
+        let Settings {
+            relays,
+            prefer,
+            start,
+            cursor,
+            place,
+            record,
+            tls_ca,
+            datagrams,
+            unconfirmed,
+            token_file,
+            has_token_function,
+            token_key,
+        } = settings;
         let mut file = load_feed(feed).map_err(load_error)?;
         let (feed, first) = (file.feed, parse_start(start.as_deref(), &file.feed)?);
         if record.is_some() {
@@ -107,6 +124,12 @@ impl Session {
         if let Some(path) = tls_ca {
             let pem = std::fs::read(&path).map_err(|error| file_error(path.display(), error))?;
             client.trust(&pem).map_err(value_error)?;
+        }
+        let token_requests = Requests::default();
+        if let Some(tokens) =
+            tokens(token_file, has_token_function.then(|| token_requests.clone()), token_key)?
+        {
+            client.use_tokens(tokens);
         }
         let open = |path: PathBuf| {
             let start = |mut record: RecordFile| record.append(&client.take_recording()).map(|()| record);
@@ -136,7 +159,7 @@ impl Session {
         };
         let (state, loops) = (Arc::new(Mutex::new(Some(state))), Testimony::default());
         fork::watch(&state);
-        Ok(Self { bell: Bell::new()?, state, loops, process: process::id() })
+        Ok(Self { bell: Bell::new()?, state, loops, token_requests, process: process::id() })
     }
 
     /// Readable when [`Self::poll`] may have something new.
@@ -202,6 +225,11 @@ impl Session {
         };
         let (class, fields) = parts.into_fields(py)?;
         Ok((turn, class, fields, witness.map(|testimony| testimony.witness(Cause::Interrupt))))
+    }
+
+    /// What the last [`Self::poll`] has asked of the application's function, if anything.
+    fn token_request(&self) -> Option<TokenRequest> {
+        self.token_requests.lock().take()
     }
 
     /// For a loop over the events to hold.

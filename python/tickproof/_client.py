@@ -32,6 +32,7 @@ from ._notices import (
 )
 from ._results import RESULTS, Aggregate, Result, Trades
 from ._stats import Stats, read_stats
+from ._tokens import Token, start_fetch
 
 _log = logging.getLogger("tickproof")
 _LONGEST_SILENCE_S = 10
@@ -83,6 +84,8 @@ class _Stream(Generic[_Item]):
         tls_ca: StrPath | None = None,
         datagrams: bool = True,
         unconfirmed: bool = False,
+        token: Token = None,
+        token_key: StrPath | None = None,
     ) -> None:
         """Reads the feed's public file. Nothing connects until the first event is asked for.
 
@@ -97,10 +100,16 @@ class _Stream(Generic[_Item]):
             tls_ca: PEM certificates to trust for `tls://` relays, in place of the system's.
             datagrams: Whether small updates may come by UDP.
             unconfirmed: Takes past results even while the exchange is down, which may have given them up.
+            token: For a closed feed, a file with your token, or a function that is given a public key and
+                returns a token for it. Either is used again before the last token expires.
+            token_key: The file from `tickproof tokens key`. With a function, the default is a new key.
 
         Raises:
             QueryError: A query is wrong.
         """
+        self._token_function = token if callable(token) else None
+        token_file = None if token is None or callable(token) else Path(token).absolute()
+        token_key = token_key and Path(token_key).absolute()
         settings = {
             "relays": [relays] if isinstance(relays, str) else relays,
             "prefer": prefer,
@@ -111,12 +120,21 @@ class _Stream(Generic[_Item]):
             "tls_ca": tls_ca,
             "datagrams": datagrams,
             "unconfirmed": unconfirmed,
+            "token_file": token_file,
+            "has_token_function": callable(token),
+            "token_key": token_key,
         }
         self._session = Session(feed, list(queries), settings)
         self._queries = queries
         paths = Path(feed).absolute(), tls_ca and Path(tls_ca).absolute()
         self._open_twin: Callable[[], Client] = lambda: Client(
-            paths[0], relays=relays, prefer=prefer, tls_ca=paths[1], datagrams=datagrams
+            paths[0],
+            relays=relays,
+            prefer=prefer,
+            tls_ca=paths[1],
+            datagrams=datagrams,
+            token=token_file or token,
+            token_key=token_key,
         )
         self._bell = Bell(self._session.fileno())
         self._taken = 0
@@ -223,6 +241,8 @@ class _Stream(Generic[_Item]):
         """The next item and its turn. Count that last: at any call or jump, Ctrl-C may discard the item."""
         while not until():
             turn, name, fields, witness = self._session.poll(self._taken)
+            if self._token_function and (request := self._session.token_request()):
+                start_fetch(self._token_function, request)
             if name == "wait":
                 break
             if name == "end":

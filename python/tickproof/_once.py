@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING, NamedTuple
 from . import _native
 from ._client import Start, StrPath, Subscription, SubscriptionEnded, time_text
 from ._results import RESULTS, Aggregate, Result
+from ._tokens import Token
 
 if TYPE_CHECKING:
     import pandas
@@ -53,6 +54,8 @@ def query(
     tls_ca: StrPath | None = None,
     datagrams: bool = True,
     unconfirmed: bool = False,
+    token: Token = None,
+    token_key: StrPath | None = None,
     accept_incomplete: bool = False,
 ) -> Result:
     """One verified result: over the trades from `start` until `end`, or else the newest.
@@ -65,7 +68,7 @@ def query(
         SubscriptionEnded: No relay will serve it. The message says why.
         TimeoutError: It did not come within `timeout` seconds.
     """
-    options = _Options(record, relays, prefer, tls_ca, datagrams, unconfirmed)
+    options = _Options(record, relays, prefer, tls_ca, datagrams, unconfirmed, token, token_key)
     (result,) = _ask(feed, query, start, end, timeout, options, accept_incomplete, in_parts=False)
     return result
 
@@ -83,13 +86,15 @@ def query_parts(
     tls_ca: StrPath | None = None,
     datagrams: bool = True,
     unconfirmed: bool = False,
+    token: Token = None,
+    token_key: StrPath | None = None,
     accept_incomplete: bool = False,
 ) -> Parts:
     """Like `query`, for a text that ends with `EVERY` and a step: a result for each part of the interval.
 
     One receipt proves them all, and `timeout` is for all together.
     """
-    options = _Options(record, relays, prefer, tls_ca, datagrams, unconfirmed)
+    options = _Options(record, relays, prefer, tls_ca, datagrams, unconfirmed, token, token_key)
     return Parts(_ask(feed, query, start, end, timeout, options, accept_incomplete, in_parts=True))
 
 
@@ -102,6 +107,8 @@ class _Options(NamedTuple):
     tls_ca: StrPath | None
     datagrams: bool
     unconfirmed: bool
+    token: Token
+    token_key: StrPath | None
 
 
 def _ask(
@@ -138,9 +145,13 @@ def symbols(
     timeout: float | None = None,
     relays: Sequence[str] | None = None,
     tls_ca: StrPath | None = None,
+    token: Token = None,
+    token_key: StrPath | None = None,
 ) -> list[str]:
     """The symbols that have traded in the last 24 hours, sorted. The arguments are `query`'s."""
-    result = query(feed, _native.SYMBOLS, timeout=timeout, relays=relays, tls_ca=tls_ca)
+    result = query(
+        feed, _native.SYMBOLS, timeout=timeout, relays=relays, tls_ca=tls_ca, token=token, token_key=token_key
+    )
     assert isinstance(result, Aggregate)
     return [row["symbol"] for row in result.rows]
 

@@ -8,6 +8,7 @@ mod memory;
 mod once;
 #[cfg(feature = "recordings")]
 mod recordings;
+mod tokens;
 mod trades;
 
 use std::cell::RefCell;

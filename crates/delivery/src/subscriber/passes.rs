@@ -5,7 +5,6 @@
 
 use std::time::Duration;
 
-use tickproof_core::secret::hide_keys;
 use tickproof_core::{NEVER, Nanos, QueryId, Refusal, SECOND, SecretKey, nanos};
 use tickproof_protocol::{
     Allowance, COOKIE_LIFE, Challenge, Cookie, MAX_TOKEN_BYTES, Request, Show, Tag, TokenBucket,
@@ -66,7 +65,15 @@ impl Holder {
 
 /// Text from a relay or an application, without any token.
 pub(super) fn without_tokens(text: &str) -> String {
-    if text.contains(TOKEN_START) { hide_keys(&text.replace(['-', '_'], "+")) } else { text.into() }
+    let is_in_token = |it: char| it.is_ascii_alphanumeric() || matches!(it, '-' | '_' | '.');
+    let mut pieces = text.split(TOKEN_START);
+    let first = pieces.next().unwrap_or_default().to_owned();
+    pieces.fold(first, |mut kept, piece| {
+        if !kept.ends_with('…') {
+            kept.push('…');
+        }
+        kept + piece.trim_start_matches(is_in_token)
+    })
 }
 
 impl Subscriber {
