@@ -70,6 +70,7 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | [streams-outlive-the-members](streams-outlive-the-members.md) | Each epoch carries its streams' names and positions, encrypted |
 | [telling-repeated-runs](telling-repeated-runs.md) | How a repeated run is told from a new one |
 | **Feed and relay** | |
+| [tokens](tokens.md) | A closed feed: tokens bound to a key, asked for by the relay and shown ahead to the standby |
 | [feed-far](feed-far.md) | An erasure code against TCP and QUIC, direct against a tree, and what 60 far sites showed |
 | [feed-hedging](feed-hedging.md) | Asking a second upstream in place of moving, BBR's lost pace, and which of the feed's mechanisms earn their place |
 | [feed-columns](feed-columns.md) | A body in columns at half the bytes, what egress is made of, and what rivals cost an upstream's processor |

@@ -9,6 +9,7 @@ use tickproof_client::{
 };
 
 use crate::exit::{BadInput, bad_input};
+use crate::token_flags::TokenFlags;
 
 pub const UNRECORDED: &str = "cannot write the recording";
 
@@ -28,6 +29,8 @@ pub struct Args {
     /// Trust these PEM certificates for TLS, in place of the system's
     #[arg(long, value_name = "FILE")]
     tls_ca: Option<PathBuf>,
+    #[command(flatten)]
+    tokens: TokenFlags,
     /// Take every update over TCP
     #[arg(long)]
     pub no_datagrams: bool,
@@ -64,6 +67,7 @@ impl Args {
                 fs::read(path).map_err(bad_input).and_then(|pem| client.trust(&pem).map_err(bad_input));
             trusted.with_context(|| format!("--tls-ca {}", path.display()))?;
         }
+        self.tokens.load()?.into_iter().for_each(|tokens| client.use_tokens(tokens));
         Ok(client.siblings(options))
     }
 }

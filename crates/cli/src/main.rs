@@ -18,6 +18,7 @@ mod show;
 mod signals;
 mod stdin;
 mod survey;
+mod token_flags;
 mod trade_file;
 mod trial;
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tickproof_client::{Client, Event, FeedFile, Options, choose_relays};
+use tickproof_client::{Client, Event, FeedFile, Options, Tokens, choose_relays};
 use tickproof_probe::{LATE, PATIENCE, query};
 use tokio::time::{Instant, timeout_at};
 
@@ -25,12 +25,14 @@ pub async fn try_relay(
     file: &FeedFile,
     address: &str,
     authority: Option<&[u8]>,
+    tokens: Option<Tokens>,
     datagrams: bool,
 ) -> Result<(), Failure> {
     let cannot = |cause: &dyn ToString| Failure::CannotServe(cause.to_string());
     let options = choose_relays(file, Some(&[address.into()])).map_err(|error| cannot(&error))?;
     let mut client = Client::with(Options { datagrams, ..options });
     authority.map(|pem| client.trust(pem)).transpose().map_err(|error| cannot(&error))?;
+    tokens.into_iter().for_each(|tokens| client.use_tokens(tokens));
     client.subscribe(&query(&file.feed)).map_err(|error| cannot(&error))?;
 
     let longest_gap = LATE + Duration::from_nanos(file.feed.epoch_ns);

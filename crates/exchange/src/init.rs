@@ -10,6 +10,7 @@ use serde::de::IgnoredAny;
 use tickproof_core::{Digest, Epoch, Feed, FeedFile, PublicKey, RootKey, Signer};
 use tickproof_disk::{Readers, RealDisk};
 use tickproof_forest::{Forest, PAGE_EPOCHS, Retention};
+use tickproof_protocol::RelayList;
 
 use crate::authority::Authority;
 use crate::consensus::{Consensus, Folder};
@@ -17,7 +18,7 @@ use crate::files::{self, FEED_FILE, NodeFile, NodeFiles, OperatorFile};
 use crate::host::{Host, RealHost};
 use crate::ledger::{Ledger, OpenEpoch};
 use crate::sealer::FOREST_DIR;
-use crate::topology::Topology;
+use crate::topology::{Openness, Topology};
 use crate::vault::{Secret, Vault, WrappedKey};
 
 /// How long a signing key may sign, unless the operator says otherwise: a year, with time to spare.
@@ -91,11 +92,16 @@ pub fn init_with_history(
     };
     let members = topology.exchange.iter().map(|node| node.feed.clone()).collect();
     let upstreams = if topology.upstreams.is_empty() { members } else { topology.upstreams.clone() };
-    let feed_file = FeedFile {
+    let mut feed_file = FeedFile {
         sites: topology.sites.clone(),
         archive: topology.archive_address().map(String::from),
         ..FeedFile::new(feed, upstreams, topology.relays.clone())
     };
+    if topology.access == Some(Openness::Closed) {
+        // Only a signed list closes a feed.
+        feed_file.closed = Some(operator.new_access());
+        RelayList::sign_file(&feed_file, &RootKey::new(&operator.root_key.0), 2).copy_into(&mut feed_file);
+    }
     let nodes = (0..)
         .zip(&topology.exchange)
         .map(|(id, addresses)| operator.write_node(dir, id, addresses, feed_file.clone()));

@@ -82,4 +82,4 @@ pub use recovery::loss::{Epochs, Loss};
 pub use recovery::recover::{RecoverOptions, Recovered, UnknownAddress};
 pub use recovery::restore::{Restored, restore};
 pub use recovery::salvage::{Salvaged, filed_trades, salvaged_trades};
-pub use topology::Topology;
+pub use topology::{Openness, Topology};

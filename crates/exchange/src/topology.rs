@@ -24,10 +24,22 @@ const MAX_NODES: usize = 9;
 /// With fewer, one machine could stop trading or lose an acknowledged trade.
 const LEAST_WITNESSES: usize = 3;
 
+/// Who may read a new feed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Openness {
+    /// Anybody who has `feed.toml`.
+    Open,
+    /// Subscribers with a token, and relays with credentials.
+    Closed,
+}
+
 /// The machines and settings of a new feed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Topology {
+    /// Who may read it. A file may leave that out, for an open feed, only if every exchange node is on a loopback address.
+    pub access: Option<Openness>,
     /// The length of an epoch. It must divide a second.
     pub epoch_ms: u64,
     /// When epoch 0 starts, rounded down to a whole epoch; by default now.
@@ -55,6 +67,7 @@ pub struct Topology {
 impl Default for Topology {
     fn default() -> Self {
         Self {
+            access: None,
             epoch_ms: 100,
             genesis_ns: None,
             retention_s: None,
@@ -86,7 +99,13 @@ impl Topology {
         let has_archive =
             topology.archive.as_ref().map_or(feeds.clone().all(|it| is_loopback(it)), |it| it != "none");
         ensure!(has_archive, advice());
-        check_count(topology.all_witnesses().present.len(), feeds).with_context(advice)?;
+        check_count(topology.all_witnesses().present.len(), feeds.clone()).with_context(advice)?;
+        ensure!(
+            topology.access.is_some() || feeds.clone().all(|it| is_loopback(it)),
+            "{} must say who may read the feed. Above the first [[exchange]], put access = \"open\" for anybody who has \
+             feed.toml, or access = \"closed\" for subscribers with a token",
+            path.display()
+        );
         topology.check().map(|()| topology)
     }
 

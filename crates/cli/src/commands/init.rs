@@ -11,6 +11,7 @@ use crate::exit::bad_input;
 ///
 /// The topology file lists the machines:
 ///
+///   access = "open"                           # or "closed": only subscribers with a token
 ///   relays = ["relay-a.example.com:7100"]
 ///   archive = "archive.example.com:7100"      # your witness that keeps all history
 ///   witnesses = ["w1.example.com:7100", "w2.example.com:7100"]  # trading needs two of these three

@@ -29,6 +29,7 @@ mod serve;
 mod status;
 mod streams;
 mod symbols;
+mod tokens;
 mod up;
 mod verify;
 mod watch;
@@ -75,6 +76,7 @@ commands! {
     Witnesses => witnesses,
     Archive => archive,
     Keys => keys,
+    Tokens => tokens,
     Kinds => kinds,
     Amendments => amendments,
     Streams => streams,

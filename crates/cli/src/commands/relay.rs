@@ -48,6 +48,9 @@ pub struct Args {
     /// Send them epochs from this UDP port, which they must be able to reach [default: any free one]
     #[arg(long, value_name = "PORT")]
     feed_port: Option<u16>,
+    /// On a closed feed, append each holder's usage to this file [default: usage.jsonl in --dir]
+    #[arg(long, value_name = "FILE")]
+    usage: Option<PathBuf>,
     /// Serve /metrics, /healthz and /readyz here
     #[arg(long, value_name = "ADDR", value_parser = listen::parse)]
     metrics: Option<String>,
@@ -123,6 +126,11 @@ impl Args {
             config.certificate = Some(Certificate::load(chain, key).map_err(bad_input)?.into());
         }
         config.tls_only = self.tls_only;
+        if let Some(path) = &self.usage {
+            let opened = std::fs::File::options().append(true).create(true).open(path);
+            opened.map_err(|error| bad_input(anyhow!("--usage {}: {error}", path.display())))?;
+            config.usage = Some(path.clone());
+        }
         let limits = &mut config.limits;
         limits.subscribers = self.max_subscribers.unwrap_or(limits.subscribers);
         limits.query_bytes_per_second = self.max_query_bytes.unwrap_or(limits.query_bytes_per_second);

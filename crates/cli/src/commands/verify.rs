@@ -16,6 +16,7 @@ use crate::exit::{BadInput, bad_input};
 use crate::output::{Stdout, note_exactly};
 use crate::show::sources::{IF_ACCEPTED, Tally};
 use crate::show::{harmless, lines, notice, timestamp};
+use crate::token_flags::TokenFlags;
 
 /// Small, since a few bytes of proof can yield many results, and those of one piece wait in memory.
 const PIECE_BYTES: u64 = 4096;
@@ -34,6 +35,8 @@ pub struct Args {
     /// The feed's public file
     #[arg(long, value_name = "FILE")]
     feed: PathBuf,
+    #[command(flatten)]
+    tokens: TokenFlags,
     /// Print one JSON object a line
     #[arg(long)]
     json: bool,
@@ -108,7 +111,8 @@ pub fn run(args: Args) -> Result<()> {
     }
     let asks = !args.offline && !printer.marks.is_empty();
     let is_confirmed = asks
-        && present::confirm(&file, &printer.marks).with_context(|| args.recording.display().to_string())?;
+        && present::confirm(&file, &printer.marks, args.tokens.load()?)
+            .with_context(|| args.recording.display().to_string())?;
     if is_confirmed {
         errln!("checked: the feed's present history still has each fixed interval's result");
     }

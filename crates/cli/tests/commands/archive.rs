@@ -293,7 +293,7 @@ fn off_loopback_a_topology_names_three_witnesses_with_an_archive() {
     let dir = tempfile::tempdir().unwrap();
     let init = |lines: &str| {
         let nodes = "[[exchange]]\naddress = \"a.invalid:1\"\nfeed = \"a.invalid:2\"\n";
-        fs::write(dir.path().join("topology.toml"), format!("{lines}\n{nodes}")).unwrap();
+        fs::write(dir.path().join("topology.toml"), format!("access = 'open'\n{lines}\n{nodes}")).unwrap();
         tickproof(dir.path(), &["init", "--topology", "topology.toml", "--dir", "net"])
     };
     let beside_two =

@@ -37,6 +37,7 @@ for n in $(seq 16); do
     ip netns exec m$n sh -c 'echo 16384 32767 > /proc/sys/net/ipv4/ip_local_port_range'
 done
 {
+    echo "access = 'open'"
     echo "archive = '10.9.0.14:7100'"
     echo "witnesses = ['10.9.0.15:7100', '10.9.0.16:7100']"
     echo "upstreams = ['10.9.0.4:7100']"

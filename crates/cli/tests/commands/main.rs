@@ -45,6 +45,7 @@ mod shapes;
 mod sites;
 mod status;
 mod swarm;
+mod tokens;
 mod up;
 mod upgrade_from_oldest;
 mod usage;

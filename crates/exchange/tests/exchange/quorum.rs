@@ -157,7 +157,8 @@ fn a_recovery_names_new_witnesses_in_place_of_two_that_are_gone() {
 fn a_file_needs_three_witnesses_with_an_archive_unless_the_members_are_on_loopback() {
     let dir = tempfile::tempdir().unwrap();
     let load = |host: &str, relays: &str| {
-        let text = format!("{relays}\n[[exchange]]\naddress = \"{host}:1\"\nfeed = \"{host}:2\"\n");
+        let text =
+            format!("access = 'open'\n{relays}\n[[exchange]]\naddress = \"{host}:1\"\nfeed = \"{host}:2\"\n");
         std::fs::write(dir.path().join("topology.toml"), text).unwrap();
         Topology::load(&dir.path().join("topology.toml")).is_ok()
     };

@@ -68,6 +68,7 @@ impl Layout {
             (spec.regions > 1).then(|| (relay.clone(), Site { region, ..Site::default() }))
         };
         let topology = Topology {
+            access: None,
             witnesses: Some(witnesses),
             epoch_ms: spec.epoch_ms,
             genesis_ns: None,

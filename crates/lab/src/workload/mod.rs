@@ -44,6 +44,9 @@ pub struct Workload {
     /// How long the measurement lasts.
     #[serde(with = "humantime_serde")]
     pub duration: Duration,
+    /// Whether the feed of a run on one machine is closed, so that each subscriber shows a token of its own.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub closed: bool,
     /// What is traded.
     #[serde(default)]
     pub market: MarketSpec,

@@ -182,7 +182,8 @@ impl RunArgs {
         let feed =
             read().with_context(|| format!("cannot read {}", self.feed.display())).map_err(bad_input)?;
         faults::aim(&mut workload, feed.relays.len()).map_err(bad_input)?;
-        Run::new(workload, feed, self.start * SECOND).map_err(bad_input)
+        ensure!(!workload.closed || feed.closed.is_some(), bad_input("the workload is for a closed feed"));
+        Ok(Run::new(workload, feed, self.start * SECOND).map_err(bad_input)?.in_folder(&self.network()))
     }
 }
 

@@ -119,7 +119,8 @@ pub async fn run(args: Args) -> Result<()> {
         Action::Add(Addition { change, out: None, site }) => {
             apply(&change, Some(&site)).await?;
             Ok(outln!(
-                "a relay without credentials is fed as a stranger; `tickproof relays issue` writes them"
+                "a relay without credentials is fed as a stranger, and on a closed feed not at all; \
+                 `tickproof relays issue` writes them"
             )?)
         }
         Action::Remove(change) => remove(change).await,
@@ -198,20 +199,14 @@ async fn remove(Change { operator: path, relays }: Change) -> Result<()> {
 /// Adds the relays with `site`, or removes them if there is none.
 async fn apply(change: &Change, site: Option<&SiteChange>) -> Result<()> {
     let adding = site.is_some();
-    let (operator, mut count) = (Operator::load(&change.operator)?, 0);
-    let feed = *operator.feed();
-    let revise = async |file: &mut FeedFile| {
-        // Each change is read from and written to a majority, so that none is lost to the next.
-        let reports = survey(feed, &file.upstreams, None).await;
-        need_majority(&file.upstreams, &reports, None, "nothing was changed")?;
-        let FeedFile { list_serial, mut relays, mut sites, .. } = with_newest_list(file, &reports);
+    let edit_all = |own: &FeedFile, FeedFile { relays, sites, .. }: &mut FeedFile| {
         for relay in &change.relays {
-            let before = place(&relays, relay).and_then(|place| sites.remove(&relays[place]));
+            let before = place(relays, relay).and_then(|place| sites.remove(&relays[place]));
             // An interrupted removal has reached the upstreams, and not the file.
-            if adding || place(&relays, relay).is_some() || place(&file.relays, relay).is_none() {
-                edit(&mut relays, relay, adding).map_err(BadInput)?;
+            if adding || place(relays, relay).is_some() || place(&own.relays, relay).is_none() {
+                edit(relays, relay, adding).map_err(BadInput)?;
             }
-            if let Some((site, place)) = site.zip(place(&relays, relay)) {
+            if let Some((site, place)) = site.zip(place(relays, relay)) {
                 let site = site.applied_to(before.clone().unwrap_or_default());
                 // A list that has never had sites stays readable to every release.
                 if before.is_some() || site != Site::default() {
@@ -219,23 +214,41 @@ async fn apply(change: &Change, site: Option<&SiteChange>) -> Result<()> {
                 }
             }
         }
-        // Taking the time keeps serials apart even after a change that only a minority got.
-        let serial = jiff::Timestamp::now().as_millisecond().unsigned_abs().max(list_serial.unwrap_or(0) + 2);
-        let list = RelayList::sign_with_sites(&feed, &operator.root_key(), serial, relays.clone(), &sites);
+        Ok(())
+    };
+    let count = revise_list(&Operator::load(&change.operator)?, edit_all).await?.relays.len();
+    Ok(outln!("the list now has {count} relay{}, and so has feed.toml", if count == 1 { "" } else { "s" })?)
+}
 
-        let reports = survey(feed, &file.upstreams, Some(list.clone())).await;
+/// Signs a new list, hands it to the upstreams, and returns the feed's file with it. `edit` gets the operator's own file, and
+/// changes a copy that has the newest list.
+pub(super) async fn revise_list(
+    operator: &Operator,
+    edit: impl FnOnce(&FeedFile, &mut FeedFile) -> Result<()>,
+) -> Result<FeedFile> {
+    let revise = async |file: &mut FeedFile| {
+        // Each change is read from and written to a majority, so that none is lost to the next.
+        let reports = survey(file.feed, &file.upstreams, None).await;
+        need_majority(&file.upstreams, &reports, None, "nothing was changed")?;
+        let mut newest = with_newest_list(file, &reports);
+        edit(file, &mut newest)?;
+        // Taking the time keeps serials apart even after a change that only a minority got.
+        let now_ms = jiff::Timestamp::now().as_millisecond().unsigned_abs();
+        let serial = now_ms.max(newest.list_serial.unwrap_or(0) + 2);
+        let list = RelayList::sign_file(&newest, &operator.root_key(), serial);
+
+        let reports = survey(file.feed, &file.upstreams, Some(list.clone())).await;
         need_majority(
             &file.upstreams,
             &reports,
             Some(&list),
             "the change may not hold; run the command again",
         )?;
-        count = relays.len();
         list.copy_into(file);
         Ok(())
     };
     operator.revise_feed_file(revise).await?;
-    Ok(outln!("the list now has {count} relay{}, and so has feed.toml", if count == 1 { "" } else { "s" })?)
+    operator.feed_file()
 }
 
 fn place(relays: &[String], relay: &str) -> Option<usize> {

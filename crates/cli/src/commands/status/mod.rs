@@ -13,6 +13,7 @@ use anyhow::{Context, Result, bail};
 use futures_util::future::OptionFuture;
 use futures_util::{StreamExt, stream};
 use serde::Serialize;
+use tickproof_client::Tokens;
 use tickproof_core::{Delegation, Epoch, FeedFile, Keyring, SignedHead};
 use tickproof_exchange::{Operator, ProgressStatus};
 use tickproof_feed::wire::endpoint;
@@ -23,6 +24,7 @@ use self::members::{Member, Members};
 use super::archive::describe_kept;
 use crate::show::{harmless, table};
 use crate::survey::{MAX_CALLS, survey, with_newest_list};
+use crate::token_flags::{TokenFlags, own_tokens};
 use crate::trial::{Failure, try_relay};
 
 /// A node that trails by more than this, or a feed that is older, cannot give fresh results.
@@ -50,6 +52,8 @@ pub struct Args {
     /// Trust these PEM certificates for relays that use TLS, in place of the system's
     #[arg(long, value_name = "FILE")]
     tls_ca: Option<PathBuf>,
+    #[command(flatten)]
+    tokens: TokenFlags,
     /// Print one JSON object
     #[arg(long)]
     json: bool,
@@ -61,6 +65,9 @@ struct Status {
     epoch: Option<Epoch>,
     key_serial: Option<u32>,
     key_days_left: Option<f64>,
+    /// Who may issue tokens beside the operator, if the feed is closed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    issuers: Option<Vec<String>>,
     nodes: Vec<Node>,
     members: Vec<Member>,
     /// The history that no member has. Nothing brings it back, so it is no warning.
@@ -117,7 +124,8 @@ pub async fn run(args: Args) -> Result<()> {
         }
     };
     let (members, first) = tokio::join!(members, survey(file.feed, &file.upstreams, None));
-    let relays = with_newest_list(&file, &first).relays;
+    let FeedFile { relays, closed, .. } = with_newest_list(&file, &first);
+    let tokens = args.tokens.load()?.or_else(|| Some(own_tokens(operator.as_ref()?, "status")));
     let mut own = members.witnesses.clone();
     let named = || file.upstreams.iter().chain(&relays).chain(&file.archive);
     own.retain(|relay| !named().any(|it| endpoint(it) == endpoint(relay)));
@@ -136,6 +144,7 @@ pub async fn run(args: Args) -> Result<()> {
     let mut status = Status {
         warnings: members.warnings,
         gap: members.gap,
+        issuers: closed.as_ref().map(|access| access.issuers.keys().cloned().collect()),
         records_streams: members.records_streams,
         witnesses: members.witnesses,
         progress: members.progress,
@@ -147,9 +156,11 @@ pub async fn run(args: Args) -> Result<()> {
     if let Some(operator) = &operator {
         status.check_witnesses(operator).await;
     }
-    if !args.quick {
+    if !args.quick && closed.is_some() && tokens.is_none() {
+        errln!("note: the feed is closed, so without --token or --operator no relay is given a query");
+    } else if !args.quick {
         let read = |path: PathBuf| std::fs::read(&path).with_context(|| path.display().to_string());
-        status.try_relays(&file, args.tls_ca.map(read).transpose()?.as_deref()).await;
+        status.try_relays(&file, args.tls_ca.map(read).transpose()?.as_deref(), tokens).await;
     }
     let led = operator
         .as_ref()
@@ -266,22 +277,27 @@ impl Status {
     }
 
     /// What a relay does counts for more than what it says of itself.
-    async fn try_relays(&mut self, file: &FeedFile, authority: Option<&[u8]>) {
+    async fn try_relays(&mut self, file: &FeedFile, authority: Option<&[u8]>, tokens: Option<Tokens>) {
         let halted = self.halted;
         let relays = stream::iter(self.nodes.iter_mut().filter(|node| node.role != "exchange"));
-        let trial =
-            async |node: &mut Node| match try_relay(file, &node.address, authority, node.followers.is_some())
-                .await
-            {
-                // Behind a web proxy, a relay answers only queries. Those must then come by connection, as a browser's do.
-                Ok(()) if node.followers.is_none() => node.problem = None,
-                Ok(()) => {}
-                Err(Failure::Lags | Failure::CannotServe(_)) if halted => {}
-                Err(failure) => {
-                    let more = node.problem.take().map(|problem| format!("; {problem}"));
-                    node.problem = Some(format!("{failure}{}", more.unwrap_or_default()));
-                }
-            };
+        let trial = async |node: &mut Node| match try_relay(
+            file,
+            &node.address,
+            authority,
+            tokens.clone(),
+            node.followers.is_some(),
+        )
+        .await
+        {
+            // Behind a web proxy, a relay answers only queries. Those must then come by connection, as a browser's do.
+            Ok(()) if node.followers.is_none() => node.problem = None,
+            Ok(()) => {}
+            Err(Failure::Lags | Failure::CannotServe(_)) if halted => {}
+            Err(failure) => {
+                let more = node.problem.take().map(|problem| format!("; {problem}"));
+                node.problem = Some(format!("{failure}{}", more.unwrap_or_default()));
+            }
+        };
         relays.for_each_concurrent(MAX_CALLS, trial).await;
     }
 
@@ -297,6 +313,10 @@ impl Status {
     fn print(&self) -> io::Result<()> {
         fn cell(value: Option<impl ToString>) -> String {
             value.map_or("-".into(), |value| value.to_string())
+        }
+        if let Some(issuers) = &self.issuers {
+            let names = String::from_iter(issuers.iter().map(|name| format!(", {}", harmless(name))));
+            outln!("the feed is closed, and these may issue its tokens: operator{names}")?;
         }
         if let (Some(epoch), Some(serial), Some(days)) = (self.epoch, self.key_serial, self.key_days_left) {
             outln!("epoch {epoch}, signed by key {serial}, which lasts {days:.1} more days\n")?;

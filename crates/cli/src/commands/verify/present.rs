@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use tickproof_client::{Client, Epoch, Event, FeedFile, Start, choose_relays};
+use tickproof_client::{Client, Epoch, Event, FeedFile, Start, Tokens, choose_relays};
 use tickproof_core::HistoryMark;
 
 use crate::show::harmless;
@@ -17,9 +17,10 @@ pub type Marks = BTreeMap<String, HistoryMark>;
 
 /// Fails if a signature shows that one of those results may be lost. Returns whether all are shown to hold.
 #[tokio::main(flavor = "current_thread")]
-pub async fn confirm(file: &FeedFile, marks: &Marks) -> Result<bool> {
+pub async fn confirm(file: &FeedFile, marks: &Marks, tokens: Option<Tokens>) -> Result<bool> {
     let Ok(options) = choose_relays(file, None) else { return Ok(false) };
     let (mut client, mut texts) = (Client::with(options), BTreeMap::new());
+    tokens.into_iter().for_each(|tokens| client.use_tokens(tokens));
     for (text, mark) in marks {
         // A query that resumes after its last result only has its history checked.
         texts.insert(client.subscribe_from(text, Start::Resume(Epoch::MAX, Some(*mark)))?, text);
