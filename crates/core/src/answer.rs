@@ -83,7 +83,7 @@ pub struct Answer {
     is_since: bool,
     names_kinds: bool,
     pub(crate) content: Content,
-    mark: HistoryMark,
+    pub(crate) mark: HistoryMark,
     pub(crate) rewrite: Option<Rewrite>,
     pub(crate) skipped: Option<Epoch>,
     pub(crate) sources: Option<Sources>,

@@ -22,8 +22,8 @@ const VERSION: u32 = 1;
 const SECTOR_BYTES: usize = 512;
 /// Room for any 64-bit number.
 const NUMBER_WIDTH: usize = 20;
-/// Room for any [`HistoryMark`], whose seven numbers are shorter than six of those.
-const MARK_WIDTH: usize = 6 * (NUMBER_WIDTH + 1) + 1;
+/// Room for any [`HistoryMark`], whose twelve numbers are shorter than nine of those.
+const MARK_WIDTH: usize = 9 * (NUMBER_WIDTH + 1) + 1;
 
 /// The [`Place`] of each of a client's queries, which it numbers as the client does. It prints as JSON, which
 /// [`Self::resume`] reads.

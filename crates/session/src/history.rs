@@ -14,7 +14,7 @@ use tickproof_core::{Answer, Epoch, HistoryMark, Timeline};
 pub enum History {
     /// Prints as its number.
     Timeline(Timeline),
-    /// Prints as the mark's key and stint: six hexadecimal numbers, joined by `-`.
+    /// Prints as the mark's key and stints: six or eleven hexadecimal numbers, joined by `-`.
     Stint(HistoryMark),
 }
 
@@ -27,7 +27,7 @@ pub struct HistoryError;
 const EDGE: usize = 1;
 const FIRST: usize = 2;
 const RESUMED: usize = 3;
-/// How many numbers a mark with a stint has.
+/// How many numbers a mark with a stint has at least.
 const NUMBERS: usize = 7;
 
 impl History {
@@ -92,7 +92,7 @@ impl FromStr for History {
         let numbers = text.split('-').map(|number| u64::from_str_radix(number, 16).map_err(|_| HistoryError));
         let mut numbers = numbers.collect::<Result<Vec<_>, _>>()?;
         numbers.insert(EDGE, 0);
-        let mark = (numbers.len() == NUMBERS).then(|| HistoryMark::try_from(numbers).ok()).flatten();
+        let mark = (numbers.len() >= NUMBERS).then(|| HistoryMark::try_from(numbers).ok()).flatten();
         mark.map(|mark| Self::Stint(mark.at(Epoch(0)))).ok_or(HistoryError)
     }
 }

@@ -198,7 +198,9 @@ impl Verifier {
     /// Returns the epoch of the query's first result.
     fn start(&mut self, id: QueryId, series: Series, now: Nanos) -> Epoch {
         let slot = self.queries.get_mut(id).expect("only live queries start");
-        let first = slot.series.insert(series).subscription().expect("it has had no result").due();
+        let subscription = slot.series.insert(series).subscription_mut().expect("it has had no result");
+        subscription.traces_stints = true;
+        let first = subscription.due();
         if let Some(latest) = &mut slot.latest {
             let mark = |replay: &Replay| if let Start::Resume(_, mark) = replay.start { mark } else { None };
             latest.start(first.max(slot.first), slot.replay.as_deref().and_then(mark), now);

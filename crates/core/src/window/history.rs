@@ -13,7 +13,7 @@ use crate::{Answer, Content, Epoch, Event, QueryId, Rejection, Stint, Timeline};
 
 /// Stands for the key of a mark whose timeline is not known.
 const ANY_SERIAL: u32 = u32::MAX;
-/// How many earlier stints a query remembers. A rollback of more restarts than that is told with no epoch.
+/// How many stints a query remembers of those that began before its last result. A rollback of more restarts than that is told with no epoch.
 const STINTS_KEPT: usize = 64;
 
 /// What a result shows of the history that it came from. A query that [resumes](crate::Start::Resume) with it is told
@@ -27,6 +27,8 @@ pub struct HistoryMark {
     edge: u64,
     /// The newest stint that has signed for it, if that is known.
     stint: Option<Stint>,
+    /// If an earlier stint than that began after the result, the first such. It shows that the result has outlived the loss of both.
+    successor: Option<Stint>,
 }
 
 /// That some of a query's results came from a history that was given up. See [`Event::Rewritten`].
@@ -48,7 +50,7 @@ impl HistoryMark {
     /// if it lies within a stop of the exchange.
     pub fn new(epoch: Epoch, timeline: Timeline) -> Self {
         let serial = timeline.0.saturating_mul(Timeline::SERIALS);
-        Self { serial, edge: 0, stint: Some(Stint::default()) }.at(epoch)
+        Self { serial, edge: 0, stint: Some(Stint::default()), successor: None }.at(epoch)
     }
 
     /// Like [`Self::new`], if not even the timeline is known.
@@ -96,6 +98,12 @@ impl HistoryMark {
         (self.known_serial().unwrap_or(0), self.generation().1)
     }
 
+    fn enter(&mut self, stint: Option<Stint>) {
+        if std::mem::replace(&mut self.stint, stint) != stint {
+            self.successor = None;
+        }
+    }
+
     fn known_serial(&self) -> Option<u32> {
         (self.serial != ANY_SERIAL).then_some(self.serial)
     }
@@ -107,18 +115,24 @@ impl TryFrom<Vec<u64>> for HistoryMark {
     fn try_from(numbers: Vec<u64>) -> Result<Self, Self::Error> {
         const DAMAGED: &str = "a mark is damaged";
         let (&[serial, edge], rest) = numbers.split_first_chunk().ok_or(DAMAGED)?;
-        let stint = match rest.len() {
+        let [stint, successor] = match rest.as_chunks() {
             // A mark from before stints has four counts.
-            0 | 4 => None,
-            _ => Some(Stint::from_numbers(rest.try_into().map_err(|_| DAMAGED)?)),
+            ([], [] | [_, _, _, _]) => [None; 2],
+            (stints @ ([_] | [_, _]), []) => {
+                [0, 1].map(|at| stints.get(at).copied().map(Stint::from_numbers))
+            }
+            _ => return Err(DAMAGED),
         };
-        Ok(Self { serial: serial.try_into().map_err(|_| DAMAGED)?, edge, stint })
+        Ok(Self { serial: serial.try_into().map_err(|_| DAMAGED)?, edge, stint, successor })
     }
 }
 
 impl From<HistoryMark> for Vec<u64> {
-    fn from(HistoryMark { serial, edge, stint }: HistoryMark) -> Self {
-        [serial.into(), edge].into_iter().chain(stint.into_iter().flat_map(Stint::to_numbers)).collect()
+    fn from(HistoryMark { serial, edge, stint, successor }: HistoryMark) -> Self {
+        [serial.into(), edge]
+            .into_iter()
+            .chain(stint.into_iter().chain(successor).flat_map(Stint::to_numbers))
+            .collect()
     }
 }
 
@@ -198,7 +212,8 @@ impl History {
     /// Goes on in `stint`, or else in any, and under the key with this serial if that is newer.
     pub fn follow(&mut self, serial: u32, stint: Option<Stint>) {
         let mark = self.mark.get_or_insert_default();
-        (mark.serial, mark.stint) = (mark.known_serial().unwrap_or(0).max(serial), stint);
+        mark.serial = mark.known_serial().unwrap_or(0).max(serial);
+        mark.enter(stint);
         (self.is_crossing, self.lacks_branch) = (false, false);
     }
 
@@ -209,14 +224,55 @@ impl History {
         (self.is_crossing, self.lacks_branch) = (true, lacks_branch);
     }
 
-    /// Call after an update, with the stint that it had `before` and the stamps that the update showed `between` the two.
-    pub fn remember(&mut self, before: Option<Stint>, between: &[[u8; 32]]) {
-        if let Some(before) = before.filter(|before| self.stint() != Some(*before)) {
-            let shown = between.iter().flat_map(|stamp| Stint::from_stamp(stamp));
-            let known = shown.chain([before]).chain(self.earlier());
-            let lineage = self.stint().unwrap_or_default().lineage(known).skip(1).take(STINTS_KEPT);
-            self.earlier = Some(Arc::new(lineage.collect()));
+    /// Call after an update, with the stint that it had `before`, the stamps that the update showed, and its results.
+    pub fn remember(
+        &mut self,
+        before: Option<Stint>,
+        between: &[[u8; 32]],
+        as_of: u64,
+        answers: &mut [Answer],
+    ) {
+        let Some(mark @ HistoryMark { stint: Some(ours), .. }) = self.mark else { return };
+        if !between.is_empty() || before.is_some_and(|before| before != ours) {
+            let mut earlier = Vec::from_iter(self.leading_to(ours, between, before));
+            let edge = answers.first().map_or(mark, Answer::mark).reach(as_of);
+            earlier.truncate(earlier.partition_point(|stint| stint.first() >= edge) + STINTS_KEPT);
+            self.earlier = Some(Arc::new(earlier));
         }
+        let Some(earlier) = self.earlier.as_deref() else { return };
+        for mark in answers.iter_mut().map(|answer| &mut answer.mark).chain(&mut self.mark) {
+            let later = earlier.partition_point(|stint| stint.first() >= mark.reach(as_of));
+            mark.successor = earlier[..later].last().copied().filter(|_| mark.edge > 0);
+        }
+    }
+
+    /// The stints before `later`, newest first, as far as the stamps `between`, the stint `before` and its own lead.
+    fn leading_to(
+        &self,
+        mut later: Stint,
+        between: &[[u8; 32]],
+        before: Option<Stint>,
+    ) -> impl Iterator<Item = Stint> {
+        let known =
+            between.iter().flat_map(|stamp| Stint::from_stamp(stamp)).chain(before).chain(self.earlier());
+        known.chain([Stint::default()]).filter(move |earlier| {
+            let leads = later.link() == earlier.link_to();
+            later = if leads { *earlier } else { later };
+            leads
+        })
+    }
+
+    /// Whether it could name every stint from the one that has signed the epoch before `edge` up to `stint`.
+    pub fn can_trace(&self, stint: Stint, between: &[[u8; 32]], edge: Epoch) -> bool {
+        stint.first() < edge || self.leading_to(stint, between, self.stint()).any(|it| it.first() < edge)
+    }
+
+    /// The stints that have resumed after this epoch lead back to its own, to that of its last result and to that of the one that
+    /// is to end at `edge`.
+    pub fn stints_since(&self, edge: Epoch, as_of: u64) -> Epoch {
+        let last = self.mark.map(|mark| mark.reach(as_of)).filter(|last| last.0 > 0);
+        let edge = last.map_or(edge, |last| last.min(edge));
+        self.stint().filter(|ours| ours.first() < edge).map_or(Epoch(edge.0 - 1), |ours| ours.resumed())
     }
 
     fn earlier(&self) -> impl Iterator<Item = Stint> + Clone {
@@ -225,7 +281,7 @@ impl History {
 
     /// Has the next result follow `rewrite`, in `stint` or else in any.
     pub fn give_up(&mut self, rewrite: Rewrite, stint: Option<Stint>) {
-        self.mark.iter_mut().for_each(|mark| mark.stint = stint);
+        self.mark.iter_mut().for_each(|mark| mark.enter(stint));
         (self.is_crossing, self.lacks_branch) = (false, self.lacks_branch && stint.is_none());
         self.rewrite = Some(self.rewrite.map_or(rewrite, |earlier| earlier.min(rewrite)));
     }
@@ -274,7 +330,13 @@ impl History {
                     Branch::At(branch) => Some(Branch::At(branch.min(pair[0].first()))),
                     Branch::Unknown | Branch::Unshown => None,
                 };
-                lineage.windows(2).find_map(linked).unwrap_or(Branch::Unknown)
+                // A query that has resumed knows only one earlier stint, up to which the histories are then the same.
+                let by_successor =
+                    || match self.mark?.successor.map(|it| (it, later.branch(&it, Epoch(0), between)))? {
+                        (successor, Branch::At(branch)) => Some(Branch::At(branch.min(successor.first()))),
+                        (_, Branch::Unknown | Branch::Unshown) => None,
+                    };
+                lineage.windows(2).find_map(linked).or_else(by_successor).unwrap_or(Branch::Unknown)
             }
             branch => branch,
         }

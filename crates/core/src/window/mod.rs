@@ -69,6 +69,8 @@ pub struct Subscription {
     asks_whole: bool,
     /// A stint that has signed an update. The next is to show those between it and that of `history`.
     unshown: Option<Box<Stint>>,
+    /// Whether it takes no update without the stamps that lead back to its next result, so that its marks outlive their loss.
+    pub(crate) traces_stints: bool,
     /// Whether stamps that nothing signed leads to are passed over.
     pub(crate) takes_padding: bool,
     /// What the last update has undone, until the application is told.
@@ -129,6 +131,7 @@ impl Subscription {
             history: History::default(),
             asks_whole: false,
             unshown: None,
+            traces_stints: false,
             takes_padding: false,
             notice: None,
             skipped: None,
@@ -269,10 +272,16 @@ impl Subscription {
     pub fn cursor(&self) -> Cursor {
         let is_whole = self.asks_whole && self.known >= self.schedule.first;
         let cursor = if is_whole { self.schedule.cursor(self.known, false) } else { self.holdings() };
-        let ours = self.unshown.as_ref().and(self.history.stint());
+        let stints_since =
+            self.unshown.as_ref().map(|_| self.history.stints_since(self.next_reach(), self.plan.as_of));
         let stretch = self.logs.as_ref().map(|logs| logs.stretch);
         let by_board = self.by_board.or(cursor.by_board);
-        Cursor { stints_since: ours.map(|ours| ours.resumed()), by_board, stretch, ..cursor }
+        Cursor { stints_since, by_board, stretch, ..cursor }
+    }
+
+    /// The first epoch on which its next result will not depend.
+    fn next_reach(&self) -> Epoch {
+        self.due().next().max(Epoch(self.plan.as_of))
     }
 
     fn holdings(&self) -> Cursor {
@@ -376,12 +385,15 @@ impl Subscription {
         {
             return Err(padded);
         }
+        let traced = (self.traces_stints && !update.is_piece()).then(|| self.next_reach());
         // An update is taken only if its stint shares all that the query has had.
         let admit = |stint| match history.branch(serial, stint, between, as_of) {
             _ if !stint.follows_all(checked) => Err(padded),
             None => Err(Rejection::OutOfPlace { expected: update.from, got: update.from }),
             Some(branch) if reach <= branch.earliest() && !history.has_passed(branch.earliest(), as_of) => {
-                Ok(())
+                let is_traced = traced.is_none_or(|edge| history.can_trace(stint, between, edge));
+                parted = (!is_traced).then_some((stint, Branch::Unshown));
+                is_traced.then_some(()).ok_or(Rejection::OtherHistory)
             }
             Some(branch) => {
                 parted = Some((stint, branch));
@@ -405,7 +417,7 @@ impl Subscription {
             None if matches!(answers, Err(Rejection::Disturbed)) => self.begin_anew(self.due()),
             None => {}
         }
-        self.history.remember(history.stint(), between);
+        self.history.remember(history.stint(), between, as_of, answers.as_deref_mut().unwrap_or_default());
         answers
     }
 

@@ -144,7 +144,7 @@ impl Subscription {
             let contents = slide.take_findings(&[], findings, slide.advance.reader(), false)?;
             Ok(Checked { contents, stint: Some(stint), held })
         })?;
-        self.history.remember(before, &[]);
+        self.history.remember(before, &[], self.plan.as_of, &mut answers);
         if let Some(words) = statement.standing.map(Words::of_signature) {
             answers.iter_mut().for_each(|answer| words.tell(&self.feed, &self.plan, answer));
         }

@@ -5,11 +5,11 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use rand::prelude::*;
-use tickproof_core::evidence::{Anchor, Bundle, Claim, Evidence, Update};
+use tickproof_core::evidence::{Anchor, Bundle, Claim, Evidence, Update, split_frame};
 use tickproof_core::proof::plan::Plan;
 use tickproof_core::{
     Answer, Content, Epoch, Event, Outcome, PublicKey, QueryId, Rejection, RootKey, Seq, Signer, Start,
-    Timeline, Trade,
+    Stint, Timeline, Trade,
 };
 use tickproof_forest::{Prover, Stream};
 use tickproof_session::recording::{Entry, Outline, RecordingError};
@@ -264,10 +264,14 @@ fn a_rollback_tells_all_who_passed_its_branch_before_any_result_and_blames_no_re
         // Conditions that contradict each other give the same results in every history.
         let is_told = has_passed && follower.plan().symbols.is_none_or(|symbols| !symbols.is_empty());
         let told = Vec::from_iter(is_told.then_some((old, Some(Epoch(fork.branch)))));
-        // Nothing leads back from the second of two lost stints.
+        // Nothing leads back from the second of two lost stints, for one who has lost results.
         let lost = fork.lost.views[fork.branch as usize..].iter();
         let lost = lost.filter(|view| view.tip().stint().first().next() == view.end()).count();
-        assert!(follower.told == told || (lost > 1 && follower.told == [(old, None)]), "{}", follower.query);
+        assert!(
+            follower.told == told || (lost > 1 && has_passed && follower.told == [(old, None)]),
+            "{}",
+            follower.query
+        );
         assert_eq!(follower.rejections, 0, "{}", follower.query);
         follower.assert_exact(fork, old);
         *cases.entry(has_passed).or_default() += 1;
@@ -432,6 +436,21 @@ fn a_recording_goes_on_past_an_epoch_that_was_signed_twice_and_fails_only_if_los
     assert_eq!(rewrites(&[&untold, &second]), [(Some(35), 45), (Some(44), 61)]);
 }
 
+fn without_stamps(recording: &[u8]) -> Vec<u8> {
+    let mut stripped = tickproof_core::recording::header(&random::feed());
+    let mut rest = &recording[stripped.len()..];
+    while let Some((frame, length)) = split_frame(rest, usize::MAX).unwrap() {
+        if let Ok(Evidence::Update(update)) = Evidence::decode(frame) {
+            let stamps = update.proof.chunks(32).map_while(Stint::from_stamp).count();
+            Evidence::Update(Update { proof: &update.proof[32 * stamps..], ..update }).encode(&mut stripped);
+        } else {
+            stripped.extend_from_slice(&rest[..length]);
+        }
+        rest = &rest[length..];
+    }
+    stripped
+}
+
 #[test]
 fn a_rollback_that_was_told_does_not_count_against_results_that_missed_restarts() {
     let trades = Vec::from_iter((0..200).map(|epoch| crate::rig::trade(&random::feed(), Epoch(epoch), 1)));
@@ -446,8 +465,9 @@ fn a_rollback_that_was_told_does_not_count_against_results_that_missed_restarts(
     let (told, notices) = record(30, &[(&lost, 42), (&kept, 80)]);
     assert_eq!(notices, [(13, Some(Epoch(40)))]);
 
-    // Two restarts later, nothing in the file links a replay's stint to the others.
-    let replayed = |first| record(first, &[(&kept, 130)]).0;
+    // Two restarts later, nothing links the stint of a replay by release 0.5.0 to the others.
+    let linked = |first| record(first, &[(&kept, 130)]).0;
+    let replayed = |first| without_stamps(&linked(first));
     let (whole, rest) = (replayed(30), replayed(81));
     let (again, untold) = (record(40, &[(&kept, 80)]).0, record(30, &[(&lost, 42)]).0);
     for parts in [&[&told[..], &whole][..], &[&whole, &told], &[&told, &again, &rest]] {
@@ -457,6 +477,7 @@ fn a_rollback_that_was_told_does_not_count_against_results_that_missed_restarts(
     assert_eq!(rewrites(&[&untold, &again, &rest]), [(Some(40), 40)]);
     // With no link, the first result that differs shows a branch, and not where it is.
     assert_eq!(rewrites(&[&untold, &whole]), [(None, 40)]);
+    assert_eq!(rewrites(&[&untold, &linked(30)]), [(Some(40), 30)]);
 
     // Lost results end before the first two versions. Only the rollback's own stint, or its rewrite, shows their loss.
     let (told, short) = (record(30, &[(&lost, 48), (&kept, 80)]).0, record(30, &[(&lost, 42)]).0);
@@ -737,9 +758,43 @@ fn a_rollback_of_several_restarts_is_told_with_its_epoch_and_only_to_those_who_p
 }
 
 #[test]
-#[should_panic = "it lost nothing"]
-fn known_issue_so_it_is_to_a_cursor_which_holds_only_its_last_stint() {
+fn so_it_is_to_a_cursor_that_was_replaying_older_results() {
     assert_eq!(told_after_lost_restarts(35, true), [], "it lost nothing");
+    assert_eq!(told_after_lost_restarts(41, true), [None]);
+}
+
+/// It has started after the last of the lost restarts, and comes back in each way that it can.
+#[test]
+fn a_replay_that_ends_before_the_branch_is_not_told_however_many_restarts_are_lost() {
+    let fork =
+        Fork::restarted(&[], [vec![0..3, 9..12, 33..34], vec![40..42, 43..45, 46..48], vec![80..82, 90..92]]);
+    for (query, last, way) in
+        SHAPES.into_iter().flat_map(|it| (0..9).map(move |case| (it, [29, 39, 44][case / 3], case % 3)))
+    {
+        let mut follower = Follower::new(query, 25);
+        for _ in 0..100 {
+            if follower.due() <= last {
+                follower
+                    .receive(&follower.user.piece(&fork.lost.views[49], QUERY, Epoch(follower.due() + 1)))
+                    .unwrap();
+            }
+        }
+        let (old, answer) = (follower.answers.len(), follower.answers.last().unwrap().clone());
+        if way == 2 {
+            let history = History::of(&answer).to_string().parse().ok();
+            follower.cursor.seek(0, follower.cursor.place_after_kept(0, answer.epoch(), history));
+        }
+        if way > 0 {
+            follower.restart();
+        }
+        follower.follow(&fork.kept, 100, || 100);
+        assert_eq!(
+            (follower.told.len(), follower.rejections),
+            ((answer.epoch().0 >= 40).into(), 0),
+            "{way}, {last}: {query}"
+        );
+        follower.assert_exact(&fork, old);
+    }
 }
 
 /// The second run follows a fork within one stint, which the exchange has answered by leaving timeline 1 out.
