@@ -40,7 +40,15 @@ A stamp has only a hash of the stint before it. If both were lost, nothing linke
 | Take the first epoch of the new history's stint | Wrong. The lost history may itself have begun with a rollback to an earlier epoch, as when a recovery takes the other history back |
 | Search for the missing stint by its hash | Not built. Both of its epochs are unknown and unbounded |
 | **Remember the last 64 stints that the query has left or been shown** | Chosen. Their hashes link them, so the list needs no trust and no reset |
-| Store that list in cursors, and have newcomers ask for it | Not built. A mark has a fixed width, and is also an event's id. So a subscriber that started after the second restart is still told with no epoch |
+| Store that list in cursors, and have newcomers ask for it | Not built. A mark has a fixed width and is also an event's id, and every live newcomer would pay 2 kB |
+| Relays keep the stints that they have left, and show them | Not built. After a rollback with no recovery, only relays that never had the lost history follow the new one |
+| **A query of the past asks for the stamps back to its result, and its mark names the first stint after that result** | Chosen too. If the new history has that stint or a sibling of it, the result holds |
+
+So a subscriber that has lost nothing is never told. A live one pays nothing. A query of a time before the present stint pays a round trip, its first update a second time, and 32 bytes for each stint since, also in its receipt.
+Asking in the first request would save that round trip, and change every replay's packets, so it was left.
+
+One that has lost results, and has started or resumed since the last lost restart, is still told with no epoch. Take two runs in which its place is epoch 95 of a stint that began at 85, and it meets a stint that began at 50 and follows the feed's first.
+In the first run the lost stints began at 40, 60 and 85, and in the second at 55, 60 and 85. The branch is 40 in one and 50 in the other. Its inputs differ only in a 14-byte hash of stints that no node has any more, and searching for those takes the fourth power of the epochs.
 
 A recording of an `ALIGNED TO` query drops that list where the clocks change. If it was replaying across such a change between two restarts that were then rolled back, it fails to verify.
 
