@@ -65,7 +65,7 @@ The time between the two places stays unprovable. Every proof passes through the
 
 | Option | Verdict |
 |---|---|
-| A milestone for every page | It ends the bug. But a checkpoint has at least 200 bytes for every listed symbol, so 57,000 symbols would add over 300 GB a day however little they trade |
+| A milestone for every page | It ends the bug. But a checkpoint has about 200 bytes for every listed symbol, so by arithmetic 57,000 symbols would add 300 GB a day however little they trade |
 | Milestones more often, each page's change to the state, or parity over a pack | Each only needs closer damage, or a third place |
 | Make the state from `page` files | It is a second builder of the forest, and fails if the first place has lost both files |
 | A member rebuilds the trades in between from an empty state, and vouches for that | Last prices and windows that reach back would be wrong, so the verifier would need a new kind of anchor |
