@@ -132,13 +132,6 @@ impl Seen {
 
 fn hash_all<'a>(values: impl Iterator<Item = Value<'a>>) -> u64 {
     let mut hasher = HASH.build_hasher();
-    // Whole words, since a derived hash would pass a decimal's digits through memory as a slice.
-    values.for_each(|value| match value {
-        Value::Decimal(Decimal { units, decimals }) => {
-            let (high, low) = units.into_words();
-            (low, high, decimals).hash(&mut hasher);
-        }
-        other => other.hash(&mut hasher),
-    });
+    values.for_each(|value| value.hash(&mut hasher));
     hasher.finish()
 }
