@@ -1,6 +1,7 @@
 //! `tickproof bench`.
 
 mod line;
+mod most;
 mod spread;
 mod witnesses;
 
@@ -26,7 +27,7 @@ const SUBSCRIBERS_PER_RELAY: u64 = 18_000;
 
 /// Run a workload against a local cluster, and check every result
 ///
-/// Exits with 1 if a promise was broken or a fault hit nothing. The subcommands spread a run over machines.
+/// Exits with 1 if a promise was broken or a fault hit nothing. The subcommands search for a relay's limit, or spread a run over machines.
 #[derive(clap::Args)]
 #[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
 pub struct Args {

@@ -1,4 +1,4 @@
-//! The subcommands of `tickproof bench`, each of which plays one machine's part in a run.
+//! The subcommands of `tickproof bench`, most of which play one machine's part in a run.
 
 use std::ops::RangeInclusive;
 use std::os::unix::fs::DirBuilderExt;
@@ -23,6 +23,8 @@ use crate::listen::bind;
 
 #[derive(clap::Subcommand)]
 pub enum Part {
+    /// Find the most subscribers that one relay holds on each number of cores, and print a line of JSON for each
+    Most(super::most::Args),
     /// Publish a workload's market to a deployed cluster, then hand the acknowledgements to the swarms
     Load {
         #[command(flatten)]
@@ -197,6 +199,7 @@ fn parse_parts(text: &str) -> Result<RangeInclusive<u64>> {
 impl Part {
     pub fn run(self) -> Result<()> {
         match self {
+            Self::Most(args) => super::most::run(args),
             Self::Load { run: args, to, exchange, listen, linger } => {
                 let (listener, run) = (bind(&listen)?, args.load()?);
                 let nodes = if exchange.is_empty() { &run.feed.upstreams } else { &exchange };
