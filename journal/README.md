@@ -182,6 +182,7 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | [audience-runs](audience-runs.md) | The new delivery and shared proofs against 0.3.0, on real processes |
 | [a-third-of-the-bytes](a-third-of-the-bytes.md) | Quotes against 0.5.0 on real processes: bytes, cores and waits |
 | [cheaper-swarm](cheaper-swarm.md) | A swarm at 0.6 of the CPU, against an aim of a third |
+| [five-million-upstream](five-million-upstream.md) | The nonces and links of five million subscribers break neither the exchange nor the operator's relays |
 | [simulator-costs](simulator-costs.md) | The simulator collapses where real relays do |
 | [crowd-tests](crowd-tests.md) | Named bottlenecks, several seeds, and listed misses. Its rule of the worst seed is superseded |
 | [judging-distributions](judging-distributions.md) | The sweep plays more seeds while in doubt, and what quotes and lingering cost in it |

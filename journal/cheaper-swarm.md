@@ -104,3 +104,39 @@ Machines of 12 GB ran out of memory while checking 655 s of `audience.toml`. By 
 Checking symbol by symbol cannot work, because one fingerprint covers all of a result's symbols. Checking by spans of time would need the past of every 24-hour window in another form.
 But the queries are known before the trades are replayed, so a busy symbol's trades are dropped unless some query lists or filters them, and their tallies stay. Boards are worked out a million rows at a time.
 With 75 s of trades and 1,000 subscribers, the process peaked at 0.95 GB against 2.06, where both had 0.66 before the check (one run each). It still grows with the length of the run.
+
+## A third attempt, with quotes
+
+On separate machines the subscribers' machines filled first, at 100 µs a subscriber-second. **That was cut by only about a twentieth.** These profiles are of 8,500 far subscribers of the standard mix, on five cores of a busy machine.
+
+| Part | Share |
+|---|---|
+| Proofs of lanes and their windows, which each subscriber verifies for itself | About 30% |
+| Signatures: about 1,500 different ones a second, each checked once | 18% |
+| The kernel, half of it for sleeping, waking and new pages | 20% |
+| Boards that are not shared, and fingerprints | 13% |
+| Delivery, the allocator and the swarm's own loop | The rest |
+
+| Change | Measured |
+|---|---|
+| A signature that the cache lacks is checked by a table of the key's multiples | The curve's share fell from 17% to 13, 13 and 11% |
+| Records get their room at once, and do not double | Not separable from the noise |
+| A decimal is hashed by words. **Not kept** | Fingerprints rose from 6% to 11% |
+| All three, in turn with the old swarm | 0.502, 0.520 and 0.519 cores, against 0.541, 0.517 and 0.534 |
+| A board of thousands of rows leaves the live thread. Packed, it takes 6 to 9 ms and has only 25 kB | See below |
+
+**Late subscribers still share signatures,** so my guess about a swarm that stays full was mostly wrong. 12,000 had one core and used 0.67 of it. For 10 s they were stopped for three fifths of the time, and so fell 2.6 core-seconds behind.
+Catching up took about 3.1 more than usual, and the core was full for 6 s. Signatures took 54, 58 and 59 ms a second before, during and after. Only boards doubled their share, since each late one is proven against another head.
+So a swarm stays full because it has little room to catch up in: its debt, divided by what it has to spare.
+
+**60,000 far subscribers of `audience.toml` were not run on 32 cores.** On five cores, 9,400 took 1.05 cores in the old swarm and in the new, so moving the boards gained nothing that showed. In proportion, 60,000 fill about two thirds of the machine.
+Every such run had a `LIMIT` line for the swarm, although 99.9% of the results were on time. The boards wait about 330 ms at p99 on lossy paths, with or without the swarm's queue. While any group is not held, a second with a few late results is enough for that line.
+
+**The check** of a long run kept a whole cluster waiting for 3 minutes. Each list tallied its symbols' runs again, and each run was a cache miss. These are core-seconds for 300 s of trades and 5 million results of 3,750 subscribers, in one run each.
+
+| Oracle | Replaying the trades | Checking | Peak memory, GB |
+|---|---|---|---|
+| Before | 35 | 134 | 2.55 |
+| A short loop reads the runs ahead | 26 | 79 | 2.56 |
+| A symbol that 16 queries have named keeps its tallies | 28 | 62 | 2.91 |
+| Both | 30 | 46 | 2.90 |

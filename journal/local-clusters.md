@@ -26,6 +26,10 @@ node. It also draws from the range that outgoing connections use. Passing open s
 restarting by `argv`. So nodes get random even ports below 32,000, and the launcher listens on the odd port above each
 for as long as the cluster lives. Another launcher fails to bind that and draws again. There is no lock file to go stale.
 
+That left a gap between a stop of `up` and its next start, in which another test could draw the ports. The Python rig held the odd ports itself meanwhile, which every rig would have had to copy, and which still left an instant open.
+Now each drawn port also gets a link in `/tmp` to its cluster's `cluster.toml`, and is not drawn while that file names it. Such a link cannot go stale: it means nothing once the folder is gone or made anew.
+A loopback address for each cluster would work only on Linux, and a socket left in `TIME_WAIT` only for a minute.
+
 ## Ready
 
 An open port says nothing about whether a relay has the feed. The launcher sends each relay a nonce and waits for

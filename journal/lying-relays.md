@@ -51,3 +51,20 @@ The 457 are a weakness of the liar. They most likely waited for a fork longer th
 never lied to. The fork has since stopped decoding its epochs twice; that was not measured.
 
 The proxy costs three open files for each subscriber, and its CPU counts as the relay's, so a run with liars says nothing of relay cost.
+
+## What a lie costs
+
+On separate machines a liar took 2.0 cores, and an honest relay 0.57. I had guessed that indexing the doctored epoch was the cost. A profile showed another.
+A view hands what it has gathered of the open page to its successor, so a fork found that gone, and read the page again: 16 epochs on average. It did so on the thread that serves subscribers, so many victims had left before their lie was ready.
+
+Two relays with four threads each had 400 subscribers who stayed for 5 to 15 s, at 400,000 trades a second. The honest one took 0.14 to 0.21 core. Each row adds to the one before, and the first and third alternated.
+
+| Liar | Cores | Lies rejected in 20 s |
+|---|---|---|
+| Before | 0.74, 0.57, 0.81 | 130, 54, 132 |
+| A fork gathers only its own epochs, unless it ends the page | 0.70 | 211 |
+| A relay's threads share one fork for each epoch | 0.40, 0.38, 0.34 | 195, 213, 222 |
+| A fork does not merge each lane's old rungs ahead | 0.34, 0.32 | 215, 222 |
+
+The lies are the same bytes as before. What is left is one decoding, indexing and rebuilding for each epoch that has a victim.
+A fork of only the victim's symbols would be cheaper still, and was not built. Its sibling digests would be false too, so even a verifier that failed to hash some field would reject it.
