@@ -5,12 +5,15 @@ The tests of Rust and JavaScript take the same shapes through the same story.
 """
 
 import json
+import os
 import shutil
+import signal
 import subprocess
+import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
-from dataclasses import dataclass, field
+from dataclasses import asdict, dataclass, field
 from datetime import datetime, timezone
 from functools import partial
 from itertools import pairwise, product
@@ -39,8 +42,8 @@ class Reader:
     last_id: str | None = None
 
     @property
-    def proofs(self) -> Path:
-        return self.cursor.with_suffix(".proofs")
+    def proofs(self) -> Path | None:
+        return None if "BARS" in self.query else self.cursor.with_suffix(".proofs")
 
     def follow(self, network: Network, until_ns: int) -> tuple[list[Json], list[Json]]:
         """Its new results up to that time, and the rewrites that it is told of."""
@@ -51,7 +54,9 @@ class Reader:
             # Like any running client, `serve` hands out what it has verified until it learns of the rewrite.
             if self.last_id and any(event["event"] == "rewritten" for event in taken):
                 before = len(self.results)
-            self.results.append(next(event for event in reversed(events) if event["event"] == "result"))
+            skipped = [event["epoch"] for event in taken if event["event"] == "skipped"]
+            result = next(event for event in reversed(events) if event["event"] == "result")
+            self.results.append({**result, "due": skipped[-1] if skipped else result["epoch"]})
         return self.results[before:], [event for event in events if event["event"] == "rewritten"]
 
 
@@ -70,7 +75,8 @@ def watch(reader: Reader, network: Network, *flags: str) -> list[Json]:
 
 
 def by_exec(reader: Reader, network: Network) -> list[Json]:
-    return watch(reader, network, f"--cursor={reader.cursor}", f"--record={reader.proofs}", "--exec=cat")
+    record = [f"--record={reader.proofs}"] if reader.proofs else []
+    return watch(reader, network, f"--cursor={reader.cursor}", *record, "--exec=cat")
 
 
 def by_after(reader: Reader, network: Network) -> list[Json]:
@@ -84,12 +90,14 @@ def by_python(reader: Reader, network: Network) -> list[Json]:
         result = results.get(120)
     content: Json = {"size": result.size} if isinstance(result, tickproof.Trades) else {"rows": result.rows}
     told: list[Json] = [{"event": "rewritten", "epoch": result.rewritten.epoch}] if result.rewritten else []
-    return [*told, {"event": "result", "epoch": result.epoch, "end_ns": result.end_ns, **content}]
+    told += [{"event": "skipped", "epoch": result.skipped.epoch}] if result.skipped else []
+    times = {"epoch": result.epoch, "start_ns": result.start_ns, "end_ns": result.end_ns}
+    return [*told, {"event": "result", **times, **content}]
 
 
 @contextmanager
-def serve(network: Network) -> Iterator[str]:
-    argv = [PROGRAM, "serve", f"--feed={network.feed}", "--listen=127.0.0.1:0"]
+def serve(network: Network, *flags: str) -> Iterator[str]:
+    argv = [PROGRAM, "serve", f"--feed={network.feed}", "--listen=127.0.0.1:0", *flags]
     with subprocess.Popen(argv, stderr=subprocess.PIPE, text=True) as process, ThreadPoolExecutor() as pool:
         try:
             assert process.stderr is not None
@@ -127,6 +135,24 @@ def by_serve(url: str, reader: Reader, _: Network) -> list[Json]:
 
 def count_in(result: Json) -> int:
     return int(result.get("size", sum(row["count"] for row in result.get("rows", []))))
+
+
+def counts_for(query: str, result: Json, lives: list[tuple[int, float]]) -> set[int]:
+    """`lives` has when each trade was made and busted."""
+    end_ns = int(result["end_ns"])
+    start_ns = end_ns - STEP * EPOCH_NS if "DURING" in query else 0
+    start_ns = int(result["start_ns"]) if "BARS" in query else start_ns
+    count = sum(start_ns <= made < end_ns <= busted for made, busted in lives)
+    if "BARS" in query and end_ns % (2 * STEP * EPOCH_NS) == 0:
+        # A finished bar that was fetched after a bust reflects that.
+        return {count, sum(start_ns <= made < end_ns and busted == float("inf") for made, busted in lives)}
+    return {min(count, 3) if "LAST 3 TRADES" in query else count}
+
+
+def follows(query: str, last: Json, result: Json) -> bool:
+    """Whether it is the next result, or follows the skip that begins there, or finishes the next bar."""
+    steps = (result["due" if "LATEST ONLY" in query else "epoch"] - last["epoch"]) / STEP
+    return bool(steps == 1 or ("BARS" in query and steps == 2 and result["start_ns"] == last["end_ns"]))
 
 
 def check_recording(reader: Reader, network: Network) -> None:
@@ -203,14 +229,12 @@ def test_every_shape_resumes_exactly(tmp_path: Path, is_noticed: bool, stack: Ex
             results, rewrites = reader.follow(network, lives[-1][0])
             for result in results:
                 end_ns = int(result["end_ns"])
-                start_ns = end_ns - STEP * EPOCH_NS if "DURING" in reader.query else 0
-                assert count_in(result) == sum(
-                    start_ns <= made < end_ns <= busted for made, busted in lives
-                ), reader
-            steps = {(b["epoch"] - a["epoch"]) / STEP for a, b in pairwise(reader.results)}
+                assert count_in(result) in counts_for(reader.query, result, lives), reader
+            gaps = [(a, b) for a, b in pairwise(reader.results) if not follows(reader.query, a, b)]
+            steps = {(b["epoch"] - a["epoch"]) / STEP for a, b in gaps}
             # A reader that resumes within what `serve` remembers gets no result that has not changed.
             may_skip = "ON CHANGE" in reader.query and reader.last_id
-            assert all(step == 1 or (may_skip and step >= 1 and step.is_integer()) for step in steps), reader
+            assert all(may_skip and step >= 1 and step.is_integer() for step in steps), reader
             assert len(rewrites) == (lost_ns is not None), reader
             if lost_ns is not None:
                 assert end_ns - (result["epoch"] + 1 - rewrites[0]["epoch"]) * EPOCH_NS <= lost_ns, reader
@@ -236,6 +260,7 @@ def test_every_shape_resumes_exactly(tmp_path: Path, is_noticed: bool, stack: Ex
         subprocess.run([PROGRAM, *add.split()], cwd=home, check=True)
         kept = publish(network, 3)
         check(network, kept)
+        subprocess.run([PROGRAM, "keys", "rotate", "--operator=operator.toml"], cwd=home, check=True)
     shutil.copytree(home, image)
     with Network.up(home) as network:
         bust = {"action": "bust", "seq": 1, "symbol": "TIN", "was_price": "9000.25", "was_qty": "0.5"}
@@ -252,5 +277,94 @@ def test_every_shape_resumes_exactly(tmp_path: Path, is_noticed: bool, stack: Ex
     with Network.up(home) as network:
         check(network, kept + publish(network, 4), lost_ns=busted_ns)
     for reader in readers:
-        if reader.run in (by_exec, by_python):
+        if reader.run in (by_exec, by_python) and reader.proofs:
             check_recording(reader, network)
+
+
+def test_the_shapes_for_screens_run_on_through_every_trouble(tmp_path: Path, stack: ExitStack) -> None:
+    """A failover, a new key, a bust during a pause and a rewrite, in clients that never stop."""
+    home, image = tmp_path / "network", tmp_path / "image"
+    queries = [query for query in shapes() if query.endswith(("ONLY", "TRADES", "BARS"))]
+    lasts: dict[tuple[int, int], Json] = {}
+
+    def taken() -> Iterator[Json]:
+        while event := client.get(120):
+            if isinstance(event, (tickproof.Aggregate, tickproof.Trades)):
+                names = ("query", "epoch", "start_ns", "end_ns", "rows", "size")
+                yield {"event": "result"} | {it: getattr(event, it) for it in names if hasattr(event, it)}
+            else:
+                yield {"event": type(event).__name__.lower(), **asdict(event)}
+
+    def served(number: int) -> Iterator[Json]:
+        return (event | {"query": number} for event in stream(url, readers[number]) if event)
+
+    def check(lives: list[tuple[int, float]], is_rewritten: bool = False) -> list[set[str]]:
+        """Follows each client past the last trade, and gives the kinds of event that it has had."""
+
+        def check_one(way: int) -> set[str]:
+            events, numbers = ways[way]
+            awaited, kinds, skips, lost = set(numbers), set(), {}, set(numbers if is_rewritten else ())
+            while awaited:
+                kinds.add((event := next(events))["event"])
+                number = event.get("query", -1)
+                if event["event"] == "skipped":
+                    skips[number] = event["epoch"]
+                elif event["event"] == "rewritten":
+                    lost.remove(number)
+                elif event["event"] == "result":
+                    query, last = queries[number], lasts.get((way, number))
+                    lasts[way, number] = event = event | {"due": skips.pop(number, event["epoch"])}
+                    assert last is None or follows(query, last, event), (query, last, event)
+                    assert number in lost or count_in(event) in counts_for(query, event, lives), (
+                        query,
+                        event,
+                    )
+                    if int(event["end_ns"]) > lives[-1][0] and number not in lost:
+                        awaited.discard(number)
+            return kinds
+
+        return [check_one(way) for way in range(len(ways))]
+
+    def publish(count: int) -> list[tuple[int, float]]:
+        return [(trade.time_ns, float("inf")) for trade in network.publish_many("TIN", count)]
+
+    def operate(command: str) -> None:
+        subprocess.run([PROGRAM, *command.split(), "--operator=operator.toml"], cwd=home, check=True)
+
+    with Network.up(home, "--relays", "2") as network:
+        operate("publishers add control --may-amend --out control.toml")
+        kept = publish(3)
+    shutil.copytree(home, image)
+    with Network.up(home) as network:
+        flags = [f"--relay={relay}" for relay in network.relays]
+        url = stack.enter_context(serve(network, *flags))
+        argv = [PROGRAM, "watch", f"--feed={network.feed}", "--json", *flags, *queries]
+        command = stack.enter_context(subprocess.Popen(argv, stdout=subprocess.PIPE))
+        stack.callback(command.kill)
+        client = stack.enter_context(tickproof.Client(network.feed, *queries, relays=network.relays))
+        readers = [Reader(query, by_after, tmp_path) for query in queries]
+        ways = [(map(json.loads, command.stdout or []), range(len(queries))), (taken(), range(len(queries)))]
+        ways += [(served(number), range(number, number + 1)) for number in range(len(queries))]
+        check(lives := kept + publish(1))
+
+        os.kill(network.relay_nodes[0]["pid"], signal.SIGKILL)
+        operate("keys rotate")
+        check(lives := lives + publish(2))
+
+        client.pause()
+        command.send_signal(signal.SIGUSR1)
+        # Its readers leave, and come back with their last ids.
+        ways[2:] = [(served(number), range(number, number + 1)) for number in range(len(queries))]
+        bust = {"action": "bust", "seq": 1, "symbol": "TIN", "was_price": "9000.25", "was_qty": "0.5"}
+        (ack,) = tickproof.amend(home / "control.toml", [{**bust, "was_time_ns": kept[0][0]}])
+        last = lasts[0, 0]
+        busted_ns = int(last["end_ns"]) + (ack.epoch - last["epoch"] - 1) * EPOCH_NS
+        time.sleep(5)
+        lives = [(kept[0][0], busted_ns), *lives[1:], *publish(5)]
+        client.resume()
+        command.send_signal(signal.SIGUSR2)
+        assert all("skipped" in kinds for kinds in check(lives)[:4])
+    shutil.rmtree(home)
+    shutil.copytree(image, home)
+    with Network.up(home) as network:
+        check(kept + publish(4), is_rewritten=True)

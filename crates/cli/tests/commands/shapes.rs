@@ -32,12 +32,17 @@ impl Reader {
             let mut cursor = Cursor::resume(self.stored.as_bytes(), &file.feed, &[&self.query]).unwrap();
             let mut client = Client::new(file);
             client.subscribe_from(&self.query, cursor.start(0, Start::At(Epoch(0)))).unwrap();
+            let mut due = self.last.map(|last| last.0 + STEP);
             let (answer, text) = loop {
                 let (event, mut text) = (client.next().await.unwrap(), Vec::new());
                 write_event_json(&mut text, &event, None);
                 match event {
                     Event::Result { answer, .. } => break (answer, text),
                     Event::Rewritten { .. } => self.rewrites += 1,
+                    Event::Skipped { from, to, .. } => {
+                        assert!(self.query.ends_with("LATEST ONLY") && due.is_none_or(|due| due == from.0));
+                        due = Some(to.0);
+                    }
                     _ => {}
                 }
             };
@@ -47,9 +52,16 @@ impl Reader {
             let window = answer.start_ns()..answer.end_ns();
             let counted =
                 lives.iter().filter(|(made, busted)| window.contains(made) && window.end <= *busted);
-            assert_eq!(count, counted.count() as u64, "{}: {result}", self.query);
+            let most = if self.query.ends_with("LAST 3 TRADES") { 3 } else { usize::MAX };
+            // A finished bar that was fetched after a bust reflects that.
+            let is_bar = self.query.ends_with("BARS") && window.end.is_multiple_of(2_000_000_000);
+            let netted = is_bar.then(|| counted.clone().filter(|(_, busted)| *busted == u64::MAX).count());
+            let counts = [Some(counted.count().min(most)), netted];
+            assert!(counts.contains(&Some(count as usize)), "{}: {result}", self.query);
+            // A finished bar takes the place of the result from when it was half done.
+            let half_done = is_bar.then(|| answer.epoch().0.saturating_sub(STEP));
             assert!(
-                self.last.is_none_or(|last| last.0 + STEP == answer.epoch().0),
+                due.is_none_or(|it| it == answer.epoch().0) || due == half_done,
                 "{}: {result}",
                 self.query
             );
@@ -94,6 +106,7 @@ fn every_shape_resumes_exactly_through_outages_a_bust_and_a_rewrite() {
     network.operate(&["publishers", "add", "control", "--may-amend", "--out", "control.toml"]).succeeds();
     let kept = publish(&network, 3);
     check(&kept, 0);
+    network.operate(&["keys", "rotate"]).succeeds();
 
     restart(&network, |data, image| copy_folder(data, image).unwrap());
     let bust = format!("action,seq,symbol,was_price,was_qty,was_time_ns\nbust,1,TIN,1,1,{}\n", kept[0].0);

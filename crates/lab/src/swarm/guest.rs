@@ -231,6 +231,7 @@ impl Guest {
             // Records that grew by doubling would all be copied, and take new memory, in the same few seconds.
             let results = (until_ns.saturating_sub(now_ns) / (step * feed.epoch_ns)) as usize + SPARE_RESULTS;
             self.visit.tracks.push(Track {
+                skips: Vec::new(),
                 seen: Vec::with_capacity(results),
                 arrivals: Vec::with_capacity(results),
                 query: text,
@@ -423,7 +424,10 @@ impl Guest {
                 "turned stale while it waited for a first result".into()
             }
             Event::Stale { .. } => "turned stale".into(),
-            Event::Skipped { .. } => "skipped results".into(),
+            Event::Skipped { query, from, to } => {
+                let track = &mut self.visit.tracks[query.0 as usize];
+                return track.skips.push((track.seen.len(), from..to));
+            }
             Event::Rewritten { .. } => "was rewritten".into(),
             Event::Ended { reason, .. } => format!("ended: {reason}"),
             Event::Unreachable { reason, .. } => format!("unreachable: {reason}"),

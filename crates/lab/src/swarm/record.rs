@@ -1,7 +1,9 @@
 //! What simulated subscribers saw, kept raw so that judging it costs nothing during the run.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
-use tickproof_core::{Answer, Column, Content, Row, Value};
+use tickproof_core::{Answer, Column, Content, Epoch, Query, Row, Value};
 
 use crate::oracle::Seen;
 use crate::workload::Transport;
@@ -63,6 +65,28 @@ pub struct Track {
     pub seen: Vec<Seen>,
     /// How each result came.
     pub arrivals: Vec<Arrival>,
+    /// Each skip that it was told of: how many results came before, and the epochs that it named.
+    pub skips: Vec<(usize, Range<Epoch>)>,
+}
+
+impl Track {
+    /// How many results came before each skip that it has asked for, and that names just the results that it lacks.
+    pub fn true_skips(&self) -> impl Iterator<Item = usize> {
+        let epoch = |place: usize| self.seen.get(place).map(|seen| seen.epoch.0);
+        let is_true = move |(count, epochs): &&(usize, Range<Epoch>)| {
+            count.checked_sub(1).and_then(epoch).map(|last| last + self.step) == Some(epochs.start.0)
+                && epoch(*count) == Some(epochs.end.0)
+                && epochs.end.0.checked_sub(epochs.start.0).is_some_and(|gap| gap.is_multiple_of(self.step))
+                && self.query.parse().is_ok_and(|query: Query| query.latest_only)
+        };
+        self.skips.iter().filter(is_true).map(|(count, _)| *count)
+    }
+
+    /// Its results between those skips. The oracle finds any other gap.
+    pub fn runs(&self) -> impl Iterator<Item = &[Seen]> {
+        let bounds = [0].into_iter().chain(self.true_skips()).zip(self.true_skips().chain([self.seen.len()]));
+        bounds.map(|(from, to)| &self.seen[from..to])
+    }
 }
 
 /// How one result came. Bytes and time are all that its subscriber spent since its last result.

@@ -51,6 +51,7 @@ fn report_on(run: Run, hits: &[Hit], plant: impl FnOnce(&mut Visit)) -> Report {
             aligning_ns: None,
             seen,
             arrivals,
+            skips: Vec::new(),
             asked_ns: 9 * SECOND,
             until_ns: 20 * SECOND,
         }],
@@ -119,6 +120,18 @@ fn a_clean_record_passes() {
     let report = report(&[], |_| {});
     assert_eq!((report.held, report.counts.checked, report.wait_ms.max), (1, 109, Some(2.0)));
     assert_eq!(report.failures, [""; 0]);
+}
+
+#[test]
+fn only_a_skip_that_was_asked_for_and_names_its_results_excuses_them_and_they_count_as_late() {
+    let skip = |track: &mut Track, clause: &str, from: u64| {
+        cut(track, 50..55);
+        (track.query, track.skips) = (format!("{QUERY} {clause}"), vec![(50, Epoch(from)..Epoch(145))]);
+    };
+    assert_eq!(broken(|track| skip(track, "", 140)), [("skipped", 5)]);
+    assert_eq!(broken(|track| skip(track, "LATEST ONLY", 141)), [("skipped", 5)]);
+    let report = report(&[], |visit| skip(&mut visit.tracks[0], "LATEST ONLY", 140));
+    assert_eq!((report.failures.len(), report.wait_ms.max.map(f64::round)), (0, Some(502.0)));
 }
 
 #[test]

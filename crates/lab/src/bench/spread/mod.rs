@@ -42,7 +42,7 @@ use crate::threads::joined;
 use crate::workload::{Action, Target};
 
 /// The version of a part's file.
-const VERSION: u32 = 6;
+const VERSION: u32 = 7;
 /// The longest ledger taken: hours of one entry a millisecond.
 const MAX_LEDGER_BYTES: u64 = 256 << 20;
 /// How long a checker keeps asking for the ledger, which takes in the wait for the last acknowledgement.
