@@ -163,6 +163,10 @@ kernel!(
     #[inline]
     fn rounds(_simd: Avx512, state: [__m512i; 8], words: [__m512i; 16]) -> [__m512i; 8] {
         let ([mut a, mut b, mut c, mut d, mut e, mut f, mut g, mut h], mut w) = (state, words);
+        // Left to itself the compiler orders the sums so that a round waits for five steps, where three are enough. It cannot
+        // move one that has a mask which it does not know.
+        let (k, all) = std::hint::black_box((&K, u16::MAX));
+        let add_first = |x, y| add_where(x, all, x, y);
         // Each round waits for the one before, and its word is made meanwhile.
         macro_rules! round(($first:literal + $t:literal) => {
             if $first > 0 {
@@ -173,9 +177,9 @@ kernel!(
             }
             let sum0 = logic::<XOR>(rotate::<2>(a), rotate::<13>(a), rotate::<22>(a));
             let sum1 = logic::<XOR>(rotate::<6>(e), rotate::<11>(e), rotate::<25>(e));
-            let t1 = add(add(add(h, add(w[$t], splat(K[$first + $t].cast_signed()))), logic::<CH>(e, f, g)), sum1);
-            let t2 = add(sum0, logic::<MAJ>(a, b, c));
-            (a, b, c, d, e, f, g, h) = (add(t1, t2), a, b, c, add(d, t1), e, f, g);
+            let early = add_first(add(h, add(w[$t], splat(k[$first + $t].cast_signed()))), logic::<CH>(e, f, g));
+            let next_a = add(add_first(add(early, sum1), logic::<MAJ>(a, b, c)), sum0);
+            (a, b, c, d, e, f, g, h) = (next_a, a, b, c, add(add_first(d, early), sum1), e, f, g);
         });
         // With constant indices the words stay in registers.
         macro_rules! sixteen_rounds(($first:literal: $($t:literal)+) => { $(round!($first + $t);)+ });
