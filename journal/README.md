@@ -130,6 +130,7 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | [retry-budget](retry-budget.md) | One budget for a subscriber's retries, what each rule gains, and why browsers collapsed |
 | [placement](placement.md) | Regions, rendezvous hashing and a standby, in place of races |
 | [on-change](on-change.md) | Results only on a change, with quiet epochs proven together |
+| [screens](screens.md) | Skips, pauses, tapes and bars, all decided by the subscriber alone |
 | [probe](probe.md) | Judging every relay, without blaming any for a halt or for the probe's own network |
 | [serve](serve.md) | Verifying once for a whole firm, and what an event's id holds |
 | [joining-in-one-request](joining-in-one-request.md) | A first Want offers its queries, and a page's URL carries it |
