@@ -11,14 +11,14 @@ use tickproof_core::evidence::split_frame;
 use tickproof_core::{Digest, Epoch, Feed};
 use tickproof_exchange::{Openness, Operator};
 use tickproof_feed::wire::{self, Hello};
-use tickproof_feed::{CallError, Credentials};
+use tickproof_feed::{CallError, Credentials, Visit};
 use tickproof_forest::{FileId, Kind};
 use tickproof_lab::cluster::{Node, Ports, Spec};
 use tickproof_protocol::{
     Datagram, FeedPrefix, MAX_REPLY_BYTES, PREAMBLE, Reply, Request, Revision, Tag, Want,
 };
 
-use crate::support::{Ledger, Network, QUERIES, Run, WITNESS, tickproof, wait_until};
+use crate::support::{Ledger, Network, QUERIES, Run, WITNESS, nginx, tickproof, wait_until};
 
 const AS_ALICE: [&str; 4] = ["--token", "alice.jwt", "--token-key", "alice.jwk"];
 
@@ -321,6 +321,26 @@ fn a_restored_exchange_fetches_a_closed_feeds_history_from_its_witness() {
     );
     network.operate(&["relays", "add", "later.invalid:1"]).succeeds();
     assert!(fs::read_to_string(network.dir().join("feed.toml")).unwrap().contains("[closed.issuers]"));
+}
+
+#[test]
+fn behind_nginx_a_relay_serves_a_holder_and_a_member_and_no_stranger() {
+    let (network, mut ports) = (closed(|spec| spec.relays = 1), Ports::new(None));
+    let own = ports.take().unwrap();
+    let Some((_nginx, front)) = nginx(&network, "relay.md", &[&own]) else { return };
+    let url = format!("ws://{front}");
+    network.operate(&["relays", "add", "--out", "front.toml", &url]).succeeds();
+    let words = "relay --feed feed.toml --credentials front.toml --dir front --listen";
+    let _relay = network.run(&Vec::from_iter(words.split(' ').chain([&*own])));
+    query(&network, &[&AS_ALICE[..], &["--relay", &url]].concat(), QUERIES[0]).succeeds();
+    assert!(query(&network, &["--relay", &url], QUERIES[0]).ends_with(1).stderr().contains("has no token"));
+
+    let visitor = Operator::load(network.dir().join("operator.toml")).unwrap().visitor();
+    tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
+        let stranger = Visit::start(&visitor.feed, &url).await.unwrap().packed_checkpoint().await;
+        assert!(matches!(stranger, Err(CallError::Refused(wire::Refusal::Closed))));
+        visitor.visit(&url).await.unwrap().packed_checkpoint().await.unwrap();
+    });
 }
 
 #[test]
