@@ -5,7 +5,6 @@ use std::time::Duration;
 use std::{fmt, io};
 
 use serde::{Deserialize, Serialize};
-use tickproof_core::query::Last;
 use tickproof_core::{
     Amended, Answer, Content, Digest, Epoch, Feed, HistoryMark, Query, QueryError, Start, Timeline,
     Timetable, Trade,
@@ -248,6 +247,11 @@ impl Cursor {
                 // Earlier releases stored only the key.
                 None => Some(HistoryMark::new(entry.result_before(next)?, Timeline::of(lowest_serial))),
             });
+            // An application that takes its place back to a result after a gap must be told of that gap again.
+            if let Some(last) = last_epoch.filter(|last| entry.meaning.may_skip() && Some(*last) < next_epoch)
+            {
+                entry.place.next_epoch = next_epoch.min(entry.timetable.after(last));
+            }
             cursor.push(entry);
         }
         Ok(cursor)
@@ -358,8 +362,7 @@ impl Cursor {
 
     /// Whether a query's next result may lie past its place.
     pub fn skips_results(&self, query: usize) -> bool {
-        let may_skip = |it: &Meaning| it.latest_only || matches!(it.last, Some(Last::Bars(_)));
-        self.is_on_change(query) || self.queries.get(&query).is_some_and(|entry| may_skip(&entry.meaning))
+        self.is_on_change(query) || self.queries.get(&query).is_some_and(|entry| entry.meaning.may_skip())
     }
 
     /// Whether a query has `ON CHANGE`.

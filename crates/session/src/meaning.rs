@@ -22,6 +22,11 @@ pub(crate) struct Meaning {
 }
 
 impl Meaning {
+    /// See [`Query::may_skip`].
+    pub fn may_skip(&self) -> bool {
+        self.latest_only || matches!(self.last, Some(Last::Bars(_)))
+    }
+
     /// Fails as [`Plan::new`] does.
     pub fn new(feed: &Feed, query: &Query, timetable: &Timetable) -> Result<Self, QueryError> {
         Ok(Self {

@@ -12,6 +12,7 @@ use tickproof_core::{
 };
 use tickproof_oracle::{Outcome, TradeMark};
 use tickproof_session::recording::{Entry, RecordingError};
+use tickproof_session::{Cursor, Place};
 
 use crate::history::trades;
 use crate::random;
@@ -328,4 +329,19 @@ fn only_a_recorded_skip_of_a_query_that_asks_for_it_excuses_a_gap() {
     }
     assert!(check("LATEST ONLY", Some([101, 199])).is_err());
     assert!(check("", Some([101, 200])).is_err_and(|error| error.to_string().contains("takes every result")));
+}
+
+#[test]
+fn a_place_that_is_taken_back_to_the_result_after_a_gap_resumes_before_that_gap() {
+    for (text, expected) in [
+        ("SELECT * FROM trades WINDOW 1m EVERY 500ms LATEST ONLY", 105),
+        ("SELECT count FROM trades SINCE EACH 1m LAST 9 BARS", 101),
+        ("SELECT * FROM trades WINDOW 1m EVERY 500ms ON CHANGE", 300),
+    ] {
+        let mut cursor = Cursor::new(&random::feed(), &[text]).unwrap();
+        cursor.advance(0, Epoch(100));
+        cursor.seek(0, Place { next_epoch: Some(Epoch(300)), ..cursor.place(0) });
+        let resumed = Cursor::resume(cursor.to_string().as_bytes(), &random::feed(), &[text]).unwrap();
+        assert_eq!(resumed.next_epoch(0), Some(Epoch(expected)), "{text}");
+    }
 }
