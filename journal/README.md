@@ -92,6 +92,7 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | [boards-ahead](boards-ahead.md) | Sending a filtered board its step before the result is due |
 | [wide-markets](wide-markets.md) | A million listed symbols |
 | [wide-page-ends](wide-page-ends.md) | Why the heads of a wide market were late |
+| [fixed-cost](fixed-cost.md) | Where an epoch's time goes at members and relays, and what was won back |
 | [deriving-quotes](deriving-quotes.md) | What quotes cost every node, and why relays still wait for the forest |
 | [two-rules-for-the-link](two-rules-for-the-link.md) | Why joiners starved on busy machines, and a rate that cannot starve them |
 | [audience-account](audience-account.md) | Where an audience subscriber's time goes, the limit that the kernel sets, and a quicker rebuild |

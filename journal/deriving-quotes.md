@@ -1,5 +1,7 @@
 # Deriving quotes on every node, and why relays still wait for the forest
 
+[fixed-cost](fixed-cost.md) supersedes its times.
+
 **Problem.** Every member and relay must derive the same [quotes and movers](../docs/protocol.md#quotes) in each epoch, whenever it started, for up to 60,000 symbols. The salt changes with each head, so the whole tree is hashed anew, and after the head is signed.
 In a wide market building the forest already set everybody's wait.
 
