@@ -143,11 +143,13 @@ pub(crate) fn read_entries(segment: &[u8], mut each: impl FnMut(&Entry<'_>)) -> 
     Ok(())
 }
 
-/// Appends a summary node as a body holds it.
-pub(crate) fn put_sum_header(sum: Node<'_>, child: &Digest, child_len: usize, out: &mut Vec<u8>) {
+/// Appends a summary node as a body holds it, and says where its child's digest is.
+pub(crate) fn put_sum_header(sum: Node<'_>, child: &Digest, child_len: usize, out: &mut Vec<u8>) -> usize {
     sum.put(out);
+    let at = out.len();
     child.encode(out);
     out.put_varint(child_len as u64);
+    at
 }
 
 impl From<Vec<u8>> for Body {

@@ -11,6 +11,7 @@ use tickproof_core::proof::summary::Summary;
 use tickproof_core::{Digest, Price, Qty, Seq, Tag};
 
 use crate::body::{Body, Depth, OUT_OF_PLACE, put_sum_header, starts_with_tree};
+use crate::hashes::Nodes;
 use crate::write::put_trade;
 
 /// The longest body in columns, which is eight times a burst's. It bounds the work that unchecked columns can cause.
@@ -57,8 +58,8 @@ impl Body {
         for column in &mut columns {
             *column = Reader::new(reader.blob()?);
         }
-        let (nodes, headers, places, label) = Default::default();
-        let mut restorer = Restorer { columns, nodes, headers, places, label };
+        let (nodes, headers, places, label, digests) = Default::default();
+        let mut restorer = Restorer { columns, nodes, headers, places, label, digests };
         if restorer.shape().is_empty() {
             return Err(OUT_OF_PLACE);
         }
@@ -159,6 +160,8 @@ struct Restorer<'a> {
     /// In the body's order: where each header goes among `nodes`, and lies in `headers`.
     places: Vec<(usize, Range<usize>)>,
     label: Vec<u8>,
+    /// They fill in each header's digest of its child.
+    digests: Nodes,
 }
 
 impl<'a> Restorer<'a> {
@@ -179,46 +182,46 @@ impl<'a> Restorer<'a> {
     }
 
     /// Adds its trades to `above`, which is the nearest summary.
-    fn subtree(&mut self, depth: Depth, above: &mut Summary) -> Result<Digest, Malformed> {
+    fn subtree(&mut self, depth: Depth, above: &mut Summary) -> Result<(), Malformed> {
         let code = self.shape().byte()?;
         let tag = [Tag::Sum, Tag::List, Tag::Symbol, Tag::Trades].into_iter().find(|tag| *tag as u8 == code);
         let tag = tag.ok_or(OUT_OF_PLACE)?;
         let below = depth.below(tag)?;
-        match tag {
-            _ if self.len() > MAX_BYTES => Err(TOO_LARGE),
+        let (label, children) = match tag {
+            _ if self.len() > MAX_BYTES => return Err(TOO_LARGE),
             Tag::Sum => {
                 let (start, place, mut summary) = (self.len(), self.places.len(), Summary::EMPTY);
                 self.places.push((self.nodes.len(), 0..0));
-                let child = self.subtree(below, &mut summary)?;
+                self.subtree(below, &mut summary)?;
                 above.merge(&summary);
                 self.label.clear();
                 summary.encode(&mut self.label);
                 let (sum, header) = (Node { tag, label: &self.label }, self.headers.len());
-                put_sum_header(sum, &child, self.len() - start, &mut self.headers);
+                let child = put_sum_header(sum, &Digest::default(), self.len() - start, &mut self.headers);
+                self.digests.copy_newest(child, &mut self.headers);
                 self.places[place].1 = header..self.headers.len();
-                Ok(sum.digest(&[child]))
+                (&self.label[..], 1)
             }
             Tag::List => {
-                let list = Node { tag, label: self.shape().take(1)? };
-                list.put(&mut self.nodes);
-                let mut hasher = list.hasher();
-                for _ in 0..list.label[0] {
-                    hasher.put(&self.subtree(below, above)?.0);
-                }
-                Ok(hasher.finish())
+                let label = self.shape().take(1)?;
+                Node { tag, label }.put(&mut self.nodes);
+                (0..label[0]).try_for_each(|_| self.subtree(below, above))?;
+                (label, label[0].into())
             }
             Tag::Symbol => {
-                let symbol = Node { tag, label: self.columns[Column::Texts as usize].blob()? };
-                symbol.put(&mut self.nodes);
-                self.subtree(below, above).map(|child| symbol.digest(&[child]))
+                let label = self.columns[Column::Texts as usize].blob()?;
+                Node { tag, label }.put(&mut self.nodes);
+                self.subtree(below, above)?;
+                (label, 1)
             }
             _ => {
                 self.leaf(above)?;
-                let leaf = Node { tag, label: &self.label };
-                leaf.put(&mut self.nodes);
-                Ok(leaf.digest(&[]))
+                Node { tag, label: &self.label }.put(&mut self.nodes);
+                (&self.label[..], 0)
             }
-        }
+        };
+        self.digests.add(Node { tag, label }, children, &mut self.headers);
+        Ok(())
     }
 
     /// Makes a leaf's label, and adds its trades to `above`.
@@ -252,7 +255,8 @@ impl<'a> Restorer<'a> {
         Ok(())
     }
 
-    fn finish(self) -> Vec<u8> {
+    fn finish(mut self) -> Vec<u8> {
+        self.digests.hash(&mut self.headers);
         let (mut body, mut done) = (Vec::with_capacity(self.len()), 0);
         for (place, header) in self.places {
             body.extend_from_slice(&self.nodes[std::mem::replace(&mut done, place)..place]);

@@ -227,7 +227,7 @@ impl Backwards {
         label.clear();
         summary.encode(&mut label);
         let sum = Node { tag: Tag::Sum, label: &label };
-        self.prepend_with(|out| put_sum_header(sum, &child, child_len, out));
+        self.prepend_with(|out| _ = put_sum_header(sum, &child, child_len, out));
         let digest = sum.digest(&[child]);
         self.label = label;
         digest
