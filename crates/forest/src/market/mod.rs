@@ -83,7 +83,7 @@ pub(crate) struct Market {
     spare: Spare,
     /// The hash chain of that table's names, and the digests of its columns.
     names: Digest,
-    columns: Option<[Digest; 3]>,
+    pub columns: Option<[Digest; 3]>,
     waiting: Tiles,
     /// The bytes of changes since the start of the base page.
     changed_bytes: u64,

@@ -85,13 +85,19 @@ fn fetch_steps(view: &View, streams: &[&Stream]) {
             Stride::of(view, &Pass::entering(&stream.plan, stream.schedule, stream.known, state.end));
         let places = rest.split_off(..count(stream)).unwrap_or_default();
         stride.inspect(|stride| places.iter().for_each(|place| stride.shared.fetch_slot(*place)));
-        wanted.push((places, stride.map(|stride| stride.shared), stride.and_then(|stride| stride.filter)));
+        let (shared, filter) = (stride.map(|stride| stride.shared), stride.and_then(|stride| stride.filter));
+        let before =
+            view.moments.at(stream.known).filter(|before| before.directory.places.is(&directory.places));
+        wanted.push((places, shared, filter, before));
     }
     let flat = view.moments.steps.get().map(|steps| steps.flat.get()).unwrap_or_default();
-    for &(places, shared, filter) in &wanted {
+    for &(places, shared, filter, before) in &wanted {
         for &place in places {
             if !shared.is_some_and(|shared| shared.fetch(place, filter)) {
                 fetch(directory.at(place));
+                before.filter(|it| place < it.signed.head.lanes).inspect(|it| fetch(it.directory.at(place)));
+                // Its trades may match, and then its tree is walked.
+                filter.inspect(|_| fetch(state.lane(place)));
             }
             if !flat.fetch_path(place) {
                 directory.fetch_path(place);

@@ -344,7 +344,11 @@ impl Update<'_> {
                 Columns::Prices => put_price_changes(&old.rows, &new.rows, out),
             }
             let unread = Depth::ALL.into_iter().filter(|column| !columns.has(*column));
-            unread.for_each(|column| column_digest(&new.rows, column).encode(out));
+            let market = &view.state.market;
+            let known = market.columns.filter(|_| Arc::ptr_eq(&market.newest.rows, &new.rows));
+            let digest =
+                |column| known.map_or_else(|| column_digest(&new.rows, column), |all| all[column as usize]);
+            unread.for_each(|column| digest(column).encode(out));
             if columns == Columns::Prices {
                 hash_scales(&mut Hasher::new(Tag::Values), &new.rows).finish().encode(out);
             }

@@ -90,14 +90,19 @@ pub fn put_bars<'a>(bars: &[Bar], table: impl Fn(u32) -> Option<&'a Totals>, out
     let mut next = 0;
     // Rows lie all over a large table, so all are read first, where their cache misses overlap.
     let bases = Vec::from_iter(bars.iter().map(|bar| table(bar.lane).map(|row| (row.close, row.scale))));
-    for (&Bar { lane, open, high, low }, base) in bars.iter().zip(bases) {
-        let base = base.map(|(close, scale)| (close, Unit::of(scale)[0]));
-        let base =
-            base.filter(|(_, unit)| [open, high, low].iter().all(|it| unit.divides(it.0.unsigned_abs())));
-        let (close, unit) = base.unwrap_or((Price(0), Unit::new(0)));
-        let [high, open] = [high, open].map(|price| unit.count(price.0.abs_diff(low.0)).cast_signed());
-        let low = unit.count_signed(low.0).wrapping_sub(unit.count_signed(close.0));
-        Steps { is_in_billionths: base.is_none(), low, high, open }.put((lane - next).into(), out);
-        next = lane + 1;
+    for (bar, base) in bars.iter().zip(bases) {
+        bar_steps(bar, base).put((bar.lane - next).into(), out);
+        next = bar.lane + 1;
     }
+}
+
+/// A bar against its lane's last price and scale, if they serve.
+#[inline(always)]
+pub(super) fn bar_steps(&Bar { open, high, low, .. }: &Bar, base: Option<(Price, Scale)>) -> Steps {
+    let base = base.map(|(close, scale)| (close, Unit::of(scale)[0]));
+    let base = base.filter(|(_, unit)| [open, high, low].iter().all(|it| unit.divides(it.0.unsigned_abs())));
+    let (close, unit) = base.unwrap_or((Price(0), Unit::new(0)));
+    let [high, open] = [high, open].map(|price| unit.count(price.0.abs_diff(low.0)).cast_signed());
+    let low = unit.count_signed(low.0).wrapping_sub(unit.count_signed(close.0));
+    Steps { is_in_billionths: base.is_none(), low, high, open }
 }

@@ -12,7 +12,7 @@ use tickproof_core::proof::totals::{Depth, Totals};
 use super::TOO_WIDE;
 use super::bits::BitWriter;
 use crate::integers::offsets;
-use crate::unit::Unit;
+use crate::write::bars::bar_steps;
 
 /// Packs a hop that reads these `columns`.
 pub fn pack_hop(plain: &[u8], columns: Columns) -> Result<Vec<u8>, Malformed> {
@@ -108,21 +108,6 @@ fn pack_bars(
         }
     }
     Ok((bits.finish(), plain_bytes))
-}
-
-/// A bar against its lane's last price and scale, if they serve.
-#[inline(always)]
-fn bar_steps(&Bar { open, high, low, .. }: &Bar, base: Option<(Price, Scale)>) -> Steps {
-    let in_scale = |(close, scale): (Price, Scale)| {
-        let (unit, size) = (Unit::of(scale)[0], scale.price_unit());
-        let counts = [open, high, low].map(|price| unit.count_signed(price.0));
-        let is_exact = |(count, price): (i64, Price)| count.checked_mul(size) == Some(price.0);
-        counts.into_iter().zip([open, high, low]).all(is_exact).then(|| (counts, unit.count_signed(close.0)))
-    };
-    let counts = base.and_then(in_scale);
-    let ([open, high, low], close) = counts.unwrap_or(([open.0, high.0, low.0], 0));
-    let [high, open] = [high, open].map(|count| count.wrapping_sub(low));
-    Steps { is_in_billionths: counts.is_none(), low: low.wrapping_sub(close), high, open }
 }
 
 /// What [`Steps::put`] appends, worked out with no branch.
