@@ -334,3 +334,17 @@ fn a_board_of_prices_only_is_exact_across_eras_and_forgets_idle_symbols() {
     let memory = -allocation_counter::measure(|| drop(client.subscription)).bytes_current;
     assert!(memory < 64 << 10, "{memory} bytes for one symbol's row");
 }
+
+/// The table at the window's end has no last price for them, so their bars are in billionths.
+#[test]
+#[ignore = "long"]
+fn tiles_are_packed_with_symbols_that_an_era_has_left_behind() {
+    let crowd = (0..17_000).map(|n| format!("10 X{n} 5.25 2"));
+    let lines = crowd.chain((11..90).map(|epoch| format!("{epoch} A {epoch} 2")));
+    let world = World::new(&trades(&Vec::from_iter(lines)), 90);
+    let mut client =
+        subscribe(&world, "SELECT symbol, high FROM trades GROUP BY symbol WINDOW 8s EVERY 1s", 79);
+    let [packed, plain] = proofs(&client, 79);
+    assert!(packed.starts_with(&PACKED_TABLES) && packed.len() < plain.len());
+    client.follow(89).assert_exact();
+}
