@@ -40,6 +40,18 @@ A token of 412 bytes takes 99 to 101 µs to check, on a busy host. The simulator
 
 40,000 simulated subscribers by datagram, on six relays of one core, lost one relay. The p99 of the displaced subscribers' longest waits was 323 ms on an open feed and 325 ms on a closed one, with one seed.
 
+3,000 real subscribers by datagram had three relays, of which one was paused. The relays, the exchange and the swarm were dev builds that shared three cores of a busy host. The runs alternated.
+
+| | Open | Closed |
+|---|---|---|
+| Failover's p99, in ms | 238, 183, 192 | 188, 207, 188 |
+| The relays' cores | 0.364, 0.357, 0.372 | 0.356, 0.381, 0.345 |
+| Seconds that the host withheld from those cores | 0.7, 0.5, 0.8 | 0.3, 1.1, 0.3 |
+
+With 600 browsers, in one run of each, the failover's p99 was 149 ms and 166 ms. No run has had 40,000 real subscribers with tokens.
+
+The verifier grows by 6.7 kB gzipped, if `ed25519-dalek` is built without its tables. Signing would otherwise link one of 30 kB.
+
 ## What is left
 
 - A join takes one more round trip. So does a failover by stream to a relay that was not the standby.
