@@ -114,6 +114,8 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | [resuming-exactly-once](resuming-exactly-once.md) | After a kill, the output file says what was printed, and any other reader says what it kept |
 | [python-client](python-client.md) | Python does all the waiting, and Rust never blocks |
 | [browser](browser.md) | A committed WebAssembly build, with trades handed over as a table |
+| [download](download.md) | What the verifier's bytes are, how it is packed, and why 300 kB was missed |
+| [stores](stores.md) | Who sets a handler's pace, a store for any framework, and objects inside proxies |
 | [timelines](timelines.md) | Each result belongs to one history |
 | [fewer-false-rewrites](fewer-false-rewrites.md) | Stints find the branch where keys do not, and `verify` asks the feed |
 | [stints](stints.md) | Every signature names the exchange's last stop, so that any rollback is told |

@@ -46,6 +46,8 @@ Aggregates stay JSON. A table of 1,000 symbols takes about 1.2 ms to hand over a
 
 ## Size against speed
 
+[download](download.md) supersedes this section.
+
 My first benchmark ranked the smallest build fastest, at 3.6 ms of CPU for a small result against 6.4 ms for the most
 optimised. It was timing the engine's compiler, which works on other threads through the first seconds and has more
 to do for inlined code. The benchmark now reports a first and a second run. CPU for a result, in ms, medians of three:

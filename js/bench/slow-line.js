@@ -28,9 +28,10 @@ await sleep(5000);
 const listed = (await symbols(cluster.feed)).map((symbol) => `'${symbol}'`).join(", ");
 const WATCHLIST = `SELECT symbol, last, (last - open) / open * 100 AS change, volume FROM trades
   WHERE symbol IN (${listed}) GROUP BY symbol SINCE '09:30 America/New_York' EVERY 1s`;
-const APP = `import { Client } from "tickproof";
+/** Release 0.5.0 needs the feed's text before it loads the verifier. @param {string} folder */
+const app = (folder) => `import { Client } from "tickproof";
   const { query, relay } = Object.fromEntries(new URLSearchParams(location.search));
-  const feed = await (await fetch("feed.toml")).text();
+  const feed = ${existsSync(join(folder, "dist/packed")) ? "" : "await"} fetch("feed.toml").then((it) => it.text());
   for await (const event of await Client.open(feed, [query], { relays: [relay], from: "newest" }))
     if (event.event === "result") console.log(event.fresh ? "fresh" : "old", Date.now());`;
 const TYPES = { ".js": "text/javascript", ".wasm": "application/wasm" };
@@ -41,7 +42,7 @@ async function host(folder) {
   mkdirSync(join(project, "node_modules"), { recursive: true });
   symlinkSync(resolve(folder), join(project, "node_modules/tickproof"));
   const { outputFiles } = buildSync({
-    ...{ stdin: { contents: APP, resolveDir: project }, outdir: project, write: false },
+    ...{ stdin: { contents: app(folder), resolveDir: project }, outdir: project, write: false },
     ...{ bundle: true, splitting: true, minify: true, format: "esm" },
   });
   const wasm = join(folder, "dist/tickproof.wasm");

@@ -1,6 +1,14 @@
-/** A broker's screen: a watchlist, one symbol's candles and the market's movers, each from one query. */
+/** A broker's screen: a watchlist, the market's movers, and one symbol's candles and tape. Each shows one store. */
 
-import { type Client, QueryError, type Row, type RowsResult } from "../dist/index.js";
+import {
+  QueryError,
+  type Row,
+  type RowsResult,
+  type State,
+  type Store,
+  Stores,
+  type Trade,
+} from "../dist/index.js";
 import { type Candle, drawCandles } from "./chart.js";
 import { alertWith, byId, fill, make, timeOfDay, toMs } from "./dom.js";
 import { Incidents } from "./incidents.js";
@@ -8,72 +16,96 @@ import type { RelayPanel } from "./relays.js";
 
 const CANDLE_MS = 5000;
 const CANDLES = 36;
-/** The demo's feed has the default epochs. */
-const EPOCH_MS = 100;
+const FIRST_WATCHED = ["COPPER", "GOLD", "SILVER", "CRUDE", "WHEAT", "ZINC"];
 
+/** What follows `SINCE` in the watchlist's query. Its day begins then. */
+const session = () => new URLSearchParams(location.search).get("session") ?? "'09:30 America/New_York'";
 const quoted = (symbol: string) => `'${symbol.replaceAll("'", "''")}'`;
 const watchlist = (symbols: string[]) =>
-  `SELECT symbol, last, (last - prev_close) / abs(prev_close) * 100 AS change,
+  `SELECT symbol, last, prev_close, (last - prev_close) / abs(prev_close) * 100 AS change,
    (last - open) / abs(open) * 100 AS since_open, volume FROM amended_trades
-   WHERE symbol IN (${symbols.map(quoted).join(", ")}) GROUP BY symbol SINCE '09:30 America/New_York' EVERY 500ms`;
-const prices = (symbol: string) =>
-  `SELECT open, high, low, close FROM amended_trades WHERE symbol = ${quoted(symbol)}`;
-const candle = (symbol: string) => `${prices(symbol)} SINCE EACH ${CANDLE_MS / 1000}s EVERY 500ms`;
-const time = (ms: number) => quoted(new Date(ms).toISOString());
-/** Where a result's candle starts. */
-const startMs = ({ end_ns }: RowsResult) => (Math.ceil(toMs(end_ns) / CANDLE_MS) - 1) * CANDLE_MS;
-/** The candles from that of `fromMs` to the one before a result's, with the amendments up to that result. */
-const finished = (symbol: string, fromMs: number, result: RowsResult) =>
-  `${prices(symbol)} DURING ${time(fromMs)} TO ${time(startMs(result))}
-   EVERY ${CANDLE_MS / 1000}s AS OF ${time(toMs(result.end_ns))}`;
+   WHERE symbol IN (${symbols.map(quoted).join(", ")}) GROUP BY symbol SINCE ${session()} EVERY 500ms LATEST ONLY`;
+const candles = (symbol: string) =>
+  `SELECT open, high, low, close FROM amended_trades WHERE symbol = ${quoted(symbol)}
+   SINCE EACH ${CANDLE_MS / 1000}s EVERY 500ms LAST ${CANDLES} BARS`;
+/** Odd lots and blocks are listed, although they set no price. */
+const tape = (symbol: string) =>
+  `SELECT * FROM amended_trades WHERE symbol = ${quoted(symbol)} AND kind IN ('regular', 'odd', 'block')
+   WINDOW 1h EVERY 500ms LAST 20 TRADES LATEST ONLY`;
 const MOVERS = `SELECT symbol, close, (close - open) / abs(open) * 100 AS change FROM amended_trades GROUP BY symbol
-   HAVING count >= 5 ORDER BY abs(change) DESC LIMIT 8 WINDOW 5m EVERY 1s`;
+   HAVING count >= 5 ORDER BY abs(change) DESC LIMIT 8 WINDOW 5m EVERY 1s LATEST ONLY`;
 
-/** One card, and the query that fills it. */
+/** One card, and the store that fills it. */
 class Card {
-  id: number | undefined;
-  last: RowsResult | undefined;
-  /** Whether its query has been called stale. */
-  stale = false;
+  #store: Store | undefined;
+  #leave: (() => void) | undefined;
+  /** The last query's state, which stands in until the present one has a result. */
+  #standIn: State | undefined;
 
   constructor(
-    private readonly client: Client,
+    private readonly stores: Stores,
     readonly name: string,
   ) {}
 
-  /** Throws a `QueryError` before anything changes. */
-  ask(text?: string, from?: number): void {
-    const id = text === undefined ? undefined : this.client.subscribe(text, from).id;
-    if (this.id !== undefined) this.client.unsubscribe(this.id);
-    [this.id, this.last, this.stale] = [id, undefined, false];
+  get state(): State | undefined {
+    return this.#standIn ?? this.#store?.get();
+  }
+
+  ask(text: string | undefined, { keep = false } = {}): void {
+    const leave = this.#leave;
+    this.#standIn = keep && text && this.state?.result ? this.state : undefined;
+    this.#store = text === undefined ? undefined : this.stores.of(text);
+    this.#leave = this.#store?.subscribe(({ result }) => result && this.forget());
+    leave?.();
     fill(byId(`${this.name}-query`), text ?? "");
   }
 
-  drawAge(): void {
-    const old = this.last && !this.client.isFresh(this.last) ? this.last : undefined;
-    const none = this.stale && !this.last ? "Stale: no result yet" : "";
-    alertWith(`${this.name}-age`, old ? `Stale: as of ${timeOfDay(toMs(old.end_ns))}` : none);
-    byId(this.name).closest("section")!.classList.toggle("stale", !!old);
+  forget(): void {
+    this.#standIn = undefined;
+  }
+
+  /** Returns whether what it shows is fresh. */
+  drawAge(): boolean {
+    const [{ status, error }, result] = [this.#store?.get() ?? ({} as Partial<State>), this.state?.result];
+    const isFresh = !!result && !!this.stores.client?.isFresh(result);
+    const asOf = result ? `as of ${timeOfDay(toMs(result.end_ns))}` : "no result yet";
+    const isOld = result ? !isFresh : status === "stale";
+    alertWith(`${this.name}-age`, error?.message.split("\n")[0] ?? (isOld ? `Stale: ${asOf}` : ""));
+    byId(this.name).closest("section")!.classList.toggle("stale", isOld);
+    return isFresh;
   }
 }
 
 export class Broker {
   readonly #incidents = new Incidents((address) => this.panel.name(address));
-  readonly #cards: Record<"watchlist" | "candles" | "movers", Card>;
-  #watched = ["COPPER", "GOLD", "SILVER", "CRUDE", "WHEAT", "ZINC"];
-  #chosen = "COPPER";
-  #candles: Candle[] = [];
-  /** The query that redraws the finished candles after an amendment. */
-  #restating: number | undefined;
+  readonly #stores: Stores;
+  readonly #cards: Record<"watchlist" | "candles" | "tape" | "movers", Card>;
+  #watched = JSON.parse(sessionStorage.getItem("watched") ?? JSON.stringify(FIRST_WATCHED)) as string[];
+  #chosen = sessionStorage.getItem("chosen") ?? "COPPER";
+  #symbolError = "";
 
   constructor(
-    private readonly client: Client,
+    feed: string,
     private readonly panel: RelayPanel,
   ) {
-    const card = (name: string) => new Card(client, name);
-    this.#cards = { watchlist: card("watchlist"), candles: card("candles"), movers: card("movers") };
+    this.#stores = new Stores(feed, {
+      relays: panel.addresses,
+      onNotice: (event) => {
+        if (event.event === "rewritten") this.#cards.watchlist.forget();
+        this.#incidents.add(event, 0);
+      },
+    });
+    const card = (name: string) => new Card(this.#stores, name);
+    this.#cards = {
+      watchlist: card("watchlist"),
+      candles: card("candles"),
+      tape: card("tape"),
+      movers: card("movers"),
+    };
     this.#watch(this.#watched);
+    this.#choose(this.#chosen);
     this.#cards.movers.ask(MOVERS);
+    document.addEventListener("visibilitychange", () => this.#stores[document.hidden ? "pause" : "resume"]());
     byId("watch").onsubmit = (event) => {
       event.preventDefault();
       const input = byId<HTMLInputElement>("symbol");
@@ -88,121 +120,121 @@ export class Broker {
     };
   }
 
-  async listen(): Promise<void> {
-    const { candles } = this.#cards;
-    for await (const event of this.client) {
-      const card = Object.values(this.#cards).find(({ id }) => "query" in event && id === event.query);
-      if (event.event !== "result") {
-        this.#incidents.add(event, toMs(candles.last?.end_ns ?? "0"));
-        if (event.event === "stale" && card) card.stale = true;
-        if (event.event === "never_traded" && card === this.#cards.watchlist)
-          alertWith(
-            "symbol-error",
-            `Never traded: ${event.symbols.map(quoted).join(", ")}. Case and spaces matter.`,
-          );
-        if (event.event === "rewritten" && card) card.last = undefined;
-        if (event.event === "rewritten" && card === candles) this.#choose(this.#chosen);
-      } else if (event.query === this.#restating && "rows" in event) {
-        this.#addCandle(event);
-      } else if (card && "rows" in event) {
-        card.last = event;
-        if (card === candles) this.#addCandle(event);
-        if (card === candles && event.restated?.length) this.#restate(event);
-        // A result tells where the present is, so that the candles can start before it.
-        if (candles.id === undefined)
-          candles.ask(candle(this.#chosen), Math.max(event.epoch - (CANDLES * CANDLE_MS) / EPOCH_MS, 0));
-      }
-    }
-  }
-
   draw(): void {
-    const { watchlist, candles, movers } = this.#cards;
-    const rows = this.#watched.map(
-      (symbol) => watchlist.last?.rows.find((row) => row.symbol === symbol) ?? { symbol },
-    );
-    this.#drawRows("watchlist", rows, (row) => [
+    const { watchlist, candles, tape, movers } = this.#cards;
+    const { rows = [], neverTraded = [] } = watchlist.state ?? {};
+    const watched = this.#watched.map((symbol) => rows.find((row) => row.symbol === symbol) ?? { symbol });
+    this.#drawRows("watchlist", watched, (row) => [
       [row.last],
+      [row.prev_close],
       percent(row.change ?? row.since_open),
       [row.volume],
       ["×", "remove"],
     ]);
-    this.#drawRows("movers", movers.last?.rows ?? [], (row) => [[row.close], percent(row.change)]);
+    const unknown = neverTraded.filter((symbol) => watched.some((row) => row.symbol === symbol && !row.last));
+    const advice = unknown.length
+      ? `Never traded: ${unknown.map(quoted).join(", ")}. Case and spaces matter.`
+      : "";
+    alertWith("symbol-error", this.#symbolError || advice);
+    this.#drawRows("movers", movers.state?.rows ?? [], (row) => [[row.close], percent(row.change)]);
+    drawTape(tape.state?.trades ?? []);
+
     fill(byId("candles-title"), this.#chosen);
-    const forming = Object.entries(candles.last?.rows[0] ?? {});
+    const forming = Object.entries(candles.state?.rows[0] ?? {});
     fill(byId("forming"), forming.map(([name, price]) => `${name} ${price ?? "–"}`).join(" · "));
-    const endMs = toMs(candles.last?.start_ns ?? "0") + CANDLE_MS;
-    drawCandles(byId("candles"), this.#candles, CANDLE_MS, {
+    drawCandles(byId("candles"), candles.state?.bars.flatMap(toCandle) ?? [], CANDLE_MS, {
       marks: [],
-      endMs,
+      endMs: toMs(candles.state?.result?.start_ns ?? "0") + CANDLE_MS,
       spanMs: CANDLES * CANDLE_MS,
     });
 
-    const [{ relay, shunned }, cards] = [this.client.stats(), Object.values(this.#cards)];
-    const isServed = cards.some(({ last }) => last && this.client.isFresh(last));
+    const cards = Object.values(this.#cards);
+    const isServed = cards.map((card) => card.drawAge()).includes(true);
+    const isCutOff = !isServed && cards.some((card) => card.state?.status !== "waiting" && card.state);
+    alertWith(
+      "outage",
+      isCutOff ? "No relay has a recent result for this page. It tries one every second or two." : "",
+    );
+    const { relay, shunned = [] } = this.#stores.client?.stats() ?? {};
     this.panel.draw(isServed && relay && !this.panel.isDead(relay) ? relay : undefined, shunned);
-    cards.forEach((card) => card.drawAge());
   }
 
   /** Returns whether they can be symbols. */
   #watch(symbols: string[]): boolean {
-    try {
-      this.#cards.watchlist.ask(symbols.length ? watchlist(symbols) : undefined);
-    } catch (error) {
-      if (!(error instanceof QueryError)) throw error;
-      alertWith("symbol-error", error.message.split("\n")[0]);
-      return false;
-    }
-    this.#watched = symbols;
-    alertWith("symbol-error");
+    const text = symbols.length ? watchlist(symbols) : undefined;
+    this.#symbolError = (text && this.#faultOf(text)) ?? "";
+    if (this.#symbolError) return false;
+    this.#cards.watchlist.ask(text, { keep: true });
+    sessionStorage.setItem("watched", JSON.stringify((this.#watched = symbols)));
     return true;
   }
 
+  /** A store would tell of it only after the last query had been given up. */
+  #faultOf(text: string): string | undefined {
+    const { client } = this.#stores;
+    try {
+      client?.unsubscribe(client.subscribe(text).id);
+    } catch (error) {
+      if (!(error instanceof QueryError)) throw error;
+      return error.message.split("\n")[0];
+    }
+  }
+
   #choose(symbol: string): void {
-    [this.#chosen, this.#candles] = [symbol, []];
-    this.#cards.candles.ask();
-    this.#restate();
+    sessionStorage.setItem("chosen", (this.#chosen = symbol));
+    this.#cards.candles.ask(candles(symbol));
+    this.#cards.tape.ask(tape(symbol));
   }
 
-  #restate(result?: RowsResult): void {
-    if (this.#restating !== undefined) this.client.unsubscribe(this.#restating);
-    const fromMs = Math.min(...this.#candles.map(({ ms }) => ms));
-    const text = result && fromMs < startMs(result) ? finished(this.#chosen, fromMs, result) : undefined;
-    this.#restating = text === undefined ? undefined : this.client.subscribe(text).id;
-  }
-
-  /** A result replaces the candle that has its start. */
-  #addCandle(result: RowsResult): void {
-    const [ms, row] = [startMs(result), result.rows[0]];
-    this.#candles = this.#candles.filter((it) => it.ms !== ms && it.ms > ms - CANDLES * CANDLE_MS);
-    if (!row?.open) return;
-    this.#candles.push({
-      ms,
-      open: Number(row.open),
-      high: Number(row.high),
-      low: Number(row.low),
-      close: Number(row.close),
-    });
-  }
-
-  /** Lines are reused, so that a redraw loses no click or focus. `cells` gives those after the symbol. */
-  #drawRows(id: string, rows: Row[], cells: (row: Row) => Cell[]): void {
-    const body = byId<HTMLTableElement>(id).tBodies[0]!;
-    while (body.rows.length > rows.length) body.deleteRow(-1);
-    rows.forEach((row, index) => {
-      const line = body.rows[index] ?? body.insertRow();
-      for (const [at, [text, tone = ""]] of [[row.symbol] as Cell, ...cells(row)].entries()) {
-        const tag = at === 0 || tone === "remove" ? "button" : "span";
-        const cell = line.cells[at] ?? line.appendChild(make("td", at ? "" : "text", make(tag, "")));
-        fill(cell.firstChild as HTMLElement, String(text ?? "–"), tone);
-        if (tone === "remove") cell.firstElementChild!.ariaLabel = `Remove ${row.symbol}`;
-      }
-      line.dataset.symbol = row.symbol;
-      line.classList.toggle("chosen", row.symbol === this.#chosen);
+  /** `cells` gives those after the symbol. */
+  #drawRows(id: string, rows: readonly Row[], cells: (row: Row) => Cell[]): void {
+    const lines = drawTable(
+      id,
+      rows.map((row) => [[row.symbol, "symbol"], ...cells(row)]),
+    );
+    rows.forEach(({ symbol }, index) => {
+      const line = lines[index]!;
+      line.querySelector(".remove")?.setAttribute("aria-label", `Remove ${symbol}`);
+      line.dataset.symbol = line.cells[0]!.title = symbol ?? "";
+      line.classList.toggle("chosen", symbol === this.#chosen);
     });
   }
 }
 
 type Cell = [value: Row[string], className?: string];
+
+/** Lines are reused, so that a redraw loses no click or focus. */
+function drawTable(id: string, rows: Cell[][]): HTMLCollectionOf<HTMLTableRowElement> {
+  const body = byId<HTMLTableElement>(id).tBodies[0]!;
+  while (body.rows.length > rows.length) body.deleteRow(-1);
+  rows.forEach((cells, index) => {
+    const line = body.rows[index] ?? body.insertRow();
+    cells.forEach(([text, className = ""], at) => {
+      const tag = className === "symbol" || className === "remove" ? "button" : "span";
+      const cell = line.cells[at] ?? line.appendChild(make("td", at ? "" : "text", make(tag, "")));
+      fill(cell.firstChild as HTMLElement, String(text ?? "–"), className);
+    });
+  });
+  return body.rows;
+}
+
+function drawTape(trades: readonly Trade[]): void {
+  const cells = ({ time_ns, price, qty, side, kind }: Trade): Cell[] => [
+    [timeOfDay(toMs(time_ns))],
+    [price, side === "buy" ? "good" : side === "sell" ? "bad" : ""],
+    [qty],
+    [kind ?? ""],
+  ];
+  drawTable("tape", trades.map(cells).reverse());
+}
+
+function toCandle({ start_ns = "0", rows: [row] }: RowsResult): Candle[] {
+  if (!row?.open) return [];
+  const { open, high, low, close } = row;
+  return [
+    { ms: toMs(start_ns), open: Number(open), high: Number(high), low: Number(low), close: Number(close) },
+  ];
+}
 
 function percent(value: Row[string]): Cell {
   if (value === null || value === undefined) return [value];

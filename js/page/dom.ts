@@ -28,4 +28,5 @@ export function alertWith(id: string, message = ""): void {
 
 export const count = (value: number) => Math.round(value).toLocaleString("en");
 export const toMs = (ns: string) => Number(BigInt(ns) / 1_000_000n);
-export const timeOfDay = (ms: number) => new Date(ms).toLocaleTimeString("en-GB");
+/** In UTC, like every time on the page. */
+export const timeOfDay = (ms: number) => new Date(ms).toISOString().slice(11, 19);

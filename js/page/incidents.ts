@@ -21,6 +21,8 @@ export class Incidents {
         this.#mark({ ms, tone: "bad" });
         return this.#log("bad", "Lie caught", `${this.name(event.relay)}: ${event.reason}`);
       case "switched":
+        if (event.from === event.to)
+          return this.#log("warn", "Reconnected", `${this.name(event.to)}: ${event.reason}`);
         this.failovers++;
         this.#mark({ ms, tone: "warn" });
         return this.#log(
@@ -30,6 +32,12 @@ export class Incidents {
         );
       case "stale":
         return this.#log("warn", "Stale", "the page holds no result that is provably recent");
+      case "skipped":
+        return this.#log(
+          "",
+          "Skipped",
+          `epochs ${event.epoch} to ${event.next_epoch - 1}, as the query allows`,
+        );
       case "rewritten":
         return this.#log(
           "bad",
@@ -57,14 +65,10 @@ export class Incidents {
 
   #log(tone: string, title: string, text: string): void {
     const log = byId("log");
-    log.prepend(
-      make(
-        "li",
-        "",
-        make("time", "", timeOfDay(Date.now())),
-        make("span", "", make("b", tone, title), " ", text),
-      ),
-    );
+    // Each of a screen's queries tells of the same outage.
+    const [time, last] = [timeOfDay(Date.now()), log.firstChild?.textContent];
+    if (last === `${time}${title} ${text}`) return;
+    log.prepend(make("li", "", make("time", "", time), make("span", "", make("b", tone, title), " ", text)));
     log.children[KEPT]?.remove();
   }
 }

@@ -1,4 +1,4 @@
-/** The page of `tickproof demo`: one client, with one query at a time or else a broker's screen. */
+/** The page of `tickproof demo`: one query at a time, or else a broker's screen. */
 
 import { Client, type Query, QueryError, type Result } from "../dist/index.js";
 import { Broker } from "./broker.js";
@@ -124,12 +124,12 @@ class App {
       if (this.#lookout !== undefined && "query" in event && event.query === this.#lookout) continue;
       const results = this.#results;
       if (event.event === "result") {
-        results?.add(event);
+        results?.add(event, this.client.isCurrent(event));
         continue;
       }
       if (results) {
         results.stale ||= event.event === "stale";
-        if (event.event === "unchanged") results.stale = !event.fresh;
+        if (event.event === "unchanged") results.stale = !this.client.isCurrent(event);
         results.ended ||= event.event === "ended";
       }
       this.#incidents.add(event, endMs(results?.last));
@@ -144,8 +144,9 @@ class App {
     const { last, stale, ended, final } = this.#results ?? {};
     const isOld =
       !!shown && !final && (!!stale || !!ended || (shown !== last && !this.client.isFresh(shown)));
-    const seconds =
-      Math.max(bound ?? 0, (Date.now() - endMs(last)) / 1000) + (endMs(last) - endMs(shown)) / 1000;
+    // With ON CHANGE, the last result may be far older than its last proof.
+    const byClock = this.#results?.query.onChange && bound ? 0 : (Date.now() - endMs(last)) / 1000;
+    const seconds = Math.max(bound ?? 0, byClock) + (endMs(last) - endMs(shown)) / 1000;
     alertWith(id, isOld ? `Stale: ${count(seconds)} s old` : "");
     byId(id).closest("section")!.classList.toggle("stale", isOld);
   }
@@ -161,7 +162,7 @@ class App {
     else if (results.stale) say("Stale", `exact, as of epoch ${count(shown.epoch)}`, "warn");
     else if (results.hasParts) say("Unfinished", `parts so far: ${count(results.count)}`);
     else if (this.client.isFresh(shown)) say("Fresh", "proven under 2 s old", "good");
-    else if (results.onChange && shown === results.last && (bound ?? Infinity) <= FRESH_S)
+    else if (results.query.onChange && shown === results.last && (bound ?? Infinity) <= FRESH_S)
       say("Fresh", "proven unchanged", "good");
     else say("Over 2 s old", `exact, as of epoch ${count(shown.epoch)}`);
   }
@@ -215,13 +216,12 @@ async function main(): Promise<void> {
   const panel = new RelayPanel();
   const feed = await fetchFeed();
   await panel.start(feed);
-  // In order, so that it starts at the relay that the demo has made a liar.
-  const client = await Client.open(feed, [], { relays: panel.addresses, keepOpen: true });
-  const app = view === "broker" ? new Broker(client, panel) : startQueries(new App(client, panel));
+  const open = () => Client.open(feed, [], { relays: panel.addresses, keepOpen: true });
+  const app = view === "broker" ? new Broker(feed, panel) : startQueries(new App(await open(), panel));
   setInterval(() => document.hidden || app.draw(), FRAME_MS);
   // Before the first paint of a tab that comes back, which would still say what was true when it was hidden.
   document.onvisibilitychange = () => app.draw();
-  await app.listen();
+  if (app instanceof App) await app.listen();
 }
 
 function startQueries(app: App): App {

@@ -25,6 +25,7 @@ export class RelayPanel {
   #relays: Relay[] = [];
   #draws: Draw[] = [];
 
+  /** In order, so that a client starts at the relay that the demo has made a liar. */
   get addresses(): string[] {
     return this.#relays.map((relay) => relay.address);
   }
@@ -72,7 +73,7 @@ export class RelayPanel {
     const button = (label: string, order: () => string) => {
       const element = make("button", "", label);
       element.ariaLabel = `${label}: ${name}`;
-      element.onclick = () => void this.#order(number, order());
+      element.onclick = () => element.ariaDisabled === "true" || void this.#order(number, order());
       return element;
     };
     const lie = button("Lie", () => byId<HTMLSelectElement>("mode").value);
@@ -92,7 +93,9 @@ export class RelayPanel {
           : "";
       fill(state, text + standing, dead ? "quiet" : !honest ? "bad" : shun ? "warn" : "good");
       line.classList.toggle("used", inUse);
-      [lie.disabled, kill.disabled, restore.disabled] = [dead, dead, honest];
+      // Disabling a button would take the keyboard's focus from it.
+      lie.ariaDisabled = kill.ariaDisabled = String(dead);
+      restore.ariaDisabled = String(honest);
     };
   }
 }

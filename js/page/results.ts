@@ -22,7 +22,7 @@ export class Results {
   readonly #window = new TradeWindow();
   #parts: Trade[][] = [];
   last: Result | undefined;
-  /** Whether the verifier has said so since the last result. */
+  /** Whether a result is overdue. */
   stale = false;
   ended = false;
   /** When the page last took a result. */
@@ -43,7 +43,7 @@ export class Results {
 
   /** Whether it is over a fixed interval. */
   get isFixed(): boolean {
-    return hasClause(this.query.text, /\bduring\b/i);
+    return this.query.lastEpoch !== null;
   }
 
   /** Whether it gives a fixed interval part by part. All of them are kept and shown. */
@@ -53,9 +53,7 @@ export class Results {
 
   /** Whether it is over a fixed interval, and has had its last result. */
   get final(): boolean {
-    if (!this.last || !this.isFixed) return false;
-    const end = /\bduring\s*'[^']*'\s*to\s*'([^']*)'/i.exec(this.query.text)?.[1] ?? "";
-    return !this.hasParts || toMs(this.last.end_ns) >= Date.parse(end);
+    return this.last?.epoch === this.query.lastEpoch;
   }
 
   get rows(): Row[] {
@@ -76,17 +74,12 @@ export class Results {
     return bytes.length ? bytes.reduce((sum, each) => sum + each) / bytes.length : this.firstBytes;
   }
 
-  /** Whether it has results only where they differ. */
-  get onChange(): boolean {
-    return hasClause(this.query.text, /\bon\s+change\b/i);
-  }
-
-  add(result: Result): void {
+  add(result: Result, isCurrent: boolean): void {
     if (!this.last) this.firstBytes = result.bytes;
     else this.#laterBytes = [...this.#laterBytes, result.bytes].slice(-MEAN_OF);
     const gap = this.last ? result.epoch - this.last.epoch - this.query.step : 0;
-    if (gap < 0 || (gap > 0 && !this.onChange)) this.outOfStep++;
-    [this.last, this.stale] = [result, !result.fresh];
+    if (gap < 0 || (gap > 0 && !this.query.onChange)) this.outOfStep++;
+    [this.last, this.stale] = [result, !isCurrent];
     this.takenAtMs = performance.now();
     this.count++;
     if ("added" in result) {
@@ -111,7 +104,11 @@ export class Results {
 
   /** The symbol to chart until the user picks one. */
   defaultSymbol(): string | undefined {
-    const rows = this.selectsTrades ? this.#window.slice(-1) : this.rows;
+    // The last part or result may be empty.
+    const trades = this.#parts.findLast((part) => part.length) ?? this.#window;
+    const rows = this.selectsTrades
+      ? trades.slice(-1)
+      : (this.#history.findLast((it) => it.rows.length)?.rows ?? []);
     return (rows.find((row) => row.symbol === "COPPER") ?? rows[0])?.symbol;
   }
 

@@ -15,7 +15,7 @@ const OPTIMISE = [
   ...["-Oz", "--one-caller-inline-max-function-size=10"],
   // It would cut up the time zones, which the packer looks for.
   "--skip-pass=memory-packing",
-  ...["bulk-memory", "sign-ext", "nontrapping-float-to-int"].map((name) => `--enable-${name}`),
+  ...["bulk-memory", "sign-ext", "nontrapping-float-to-int", "simd"].map((name) => `--enable-${name}`),
 ];
 
 /** @type {(program: string, args: string[], options?: { env?: object, input?: Buffer }) => Promise<Buffer>} */
@@ -33,6 +33,7 @@ async function settings() {
   const registries = join(process.env.CARGO_HOME ?? join(homedir(), ".cargo"), "registry", "src");
   const folders = [resolve(".."), ...readdirSync(registries).map((name) => join(registries, name))];
   const flags = folders.map((folder) => `--remap-path-prefix=${folder}=.`);
+  flags.push("-Ctarget-feature=+simd128");
   const args = ["build", ...RELEASE, "--target", TARGET];
   const sysroot = String(await run("rustc", ["--print", "sysroot"])).trim();
   if (!existsSync(join(sysroot, "lib/rustlib/src/rust"))) {
@@ -41,6 +42,8 @@ async function settings() {
   }
   // The module imports nothing, so a panic has nowhere to print. Built anew, the standard library only traps.
   args.push("-Zbuild-std=std,panic_abort", "-Zbuild-std-features=optimize_for_size");
+  for (const crate of ["compiler_builtins", "dlmalloc"])
+    args.push(`--config=profile.release.package.${crate}.opt-level=3`);
   flags.push("-Zunstable-options", "-Cpanic=immediate-abort");
   return { args, env: { CARGO_ENCODED_RUSTFLAGS: flags.join("\x1f"), RUSTC_BOOTSTRAP: "1" } };
 }

@@ -45,7 +45,6 @@ if (!process.argv.includes("--check")) {
   });
   buildSync({ entryPoints: ["page/page.css"], outdir: BUILT, minify: true });
   copyFileSync("page/index.html", `${BUILT}/index.html`);
-  copyFileSync("dist/tickproof.wasm", `${BUILT}/tickproof.wasm`);
   writeFileSync(STAMP, stamp());
 } else if (readFileSync(STAMP, "utf8") !== stamp()) {
   console.error(

@@ -2,7 +2,7 @@
 
 import type { Client } from "./client.js";
 import { EndedError } from "./errors.js";
-import type { Notice, QueryEvent, Result, Row, RowsResult, Trade } from "./events.js";
+import type { Notice, QueryEvent, Result, Row, RowsResult, Trade, TradesResult } from "./events.js";
 import { TradeWindow } from "./trade-window.js";
 import type { Query } from "./verifier.js";
 
@@ -36,19 +36,31 @@ export interface Store {
 
 const WAITING: State = { status: "waiting", rows: [], trades: [], bars: [], neverTraded: [] };
 
+/** The results of a forming bar share a start. A part has none, and its end serves. */
+const placeOf = ({ start_ns, end_ns }: RowsResult) => BigInt(start_ns ?? end_ns);
+
+/** Whether a result tells of an amendment in one of the bars before its own. */
+const isRestating = (result: RowsResult, [oldest]: readonly RowsResult[]) =>
+  result.restated?.some(
+    ({ from_ns, to_ns }) => BigInt(from_ns) < placeOf(result) && BigInt(to_ns) > placeOf(oldest!),
+  );
+
 /** Keeps a store's state by the events of its query. */
 export class Keeper {
   readonly store: Store;
   readonly #text: string;
+  readonly #onDemand: () => void;
   readonly #onNotice: (event: Notice) => void;
   readonly #listeners = new Set<{ listener: (state: State) => void }>();
   #state = WAITING;
   #window = new TradeWindow();
-  #running: { client: Client; query: Query } | undefined;
+  #running: { client: Client; query: Query; isLive?: boolean } | undefined;
+  /** The epoch of the last result that had the bars proven again. */
+  #restatedAt = -1;
 
-  /** `onDemand` is called when it may have gained its first listener, or lost its last. */
+  /** `onDemand` is called when it may need to be started or stopped. */
   constructor(text: string, onDemand: () => void, onNotice: (event: Notice) => void) {
-    [this.#text, this.#onNotice] = [text, onNotice];
+    [this.#text, this.#onDemand, this.#onNotice] = [text, onDemand, onNotice];
     this.store = {
       get: () => this.#state,
       subscribe: (listener) => {
@@ -70,7 +82,9 @@ export class Keeper {
     if (this.#running?.client === client) return;
     try {
       const onEvent = (event: QueryEvent) => this.#take(event);
-      let query = client.subscribe(this.#text, { from: "newest", onEvent });
+      // Finished bars have the amendments from before the first result's step, so the newest could be too early for them.
+      const from = this.#state.bars.length ? undefined : "newest";
+      let query = client.subscribe(this.#text, { from, onEvent });
       if (query.lastEpoch !== null) {
         // An interval is shown from its first part.
         client.unsubscribe(query.id);
@@ -83,8 +97,7 @@ export class Keeper {
   }
 
   stop(): void {
-    this.#running?.client.unsubscribe(this.#running.query.id);
-    this.#running = undefined;
+    this.#leave();
     this.#change({ ...WAITING, result: undefined, error: undefined });
   }
 
@@ -95,24 +108,26 @@ export class Keeper {
   /** For a tab that comes back, whose timers have stood still. Only `stale` tells the age of a query with `ON CHANGE`. */
   judge(): void {
     const { status, result } = this.#state;
-    const { client, query } = this.#running ?? {};
-    if (status === "fresh" && !query?.onChange && !client?.isCurrent(result!))
-      this.#change({ status: "stale" });
+    if (status === "fresh" && this.#running?.query.onChange === false) this.#judge(result!.epoch);
   }
 
   #take(event: QueryEvent): void {
-    const { client, query } = this.#running!;
+    const { query } = this.#running!;
     if (event.event !== "result") this.#onNotice(event);
     switch (event.event) {
       case "result":
-      case "unchanged": {
-        const status =
-          event.epoch === query.lastEpoch ? "final" : client.isCurrent(event) ? "fresh" : "stale";
-        if (event.event === "unchanged") return this.#change({ status });
-        if ("added" in event) this.#window.apply(event);
-        const shown = "added" in event ? { trades: this.#window.slice() } : this.#withRows(event, query);
-        return this.#change({ ...shown, status, result: event, error: undefined });
-      }
+        this.#change({
+          ...("added" in event ? this.#withTrades(event) : this.#withRows(event, query)),
+          error: undefined,
+        });
+        this.#judge(this.#state.result!.epoch);
+        if (query.bars && "rows" in event) this.#followAmendments(event);
+        return;
+      case "caught_up":
+        this.#running!.isLive = true;
+        return;
+      case "unchanged":
+        return this.#judge(event.epoch);
       case "stale":
         return this.#change({ status: "stale" });
       case "never_traded":
@@ -122,16 +137,47 @@ export class Keeper {
       case "rewritten":
         // Earlier bars and parts may be gone too, so all is proven anew.
         this.stop();
-        return this.start(client);
+        return this.#onDemand();
     }
   }
 
-  #withRows(result: RowsResult, { lastEpoch }: Query): Partial<State> {
-    const { bars } = this.#state;
-    return {
-      rows: result.rows,
-      bars: lastEpoch === null ? bars : [...bars.filter(({ epoch }) => epoch < result.epoch), result],
-    };
+  /** Asks again after an amendment of a finished bar. The bars on show stay until each has been proven again. */
+  #followAmendments(result: RowsResult): void {
+    const running = this.#running!;
+    // The first bars come with every amendment in them, but still tell of those that took effect in their time.
+    running.isLive ||= running.client.isCurrent(result);
+    if (!running.isLive || result.epoch <= this.#restatedAt || !isRestating(result, this.#state.bars)) return;
+    this.#restatedAt = result.epoch;
+    this.#leave();
+    this.#onDemand();
+  }
+
+  #leave(): void {
+    this.#running?.client.unsubscribe(this.#running.query.id);
+    this.#running = undefined;
+  }
+
+  /** `epoch` is the last at which the state is known to have held. */
+  #judge(epoch: number): void {
+    const { client, query } = this.#running!;
+    const isCurrent = client.isCurrent({ query: query.id, epoch });
+    const status = epoch === query.lastEpoch ? "final" : isCurrent ? "fresh" : "stale";
+    if (status !== this.#state.status) this.#change({ status });
+  }
+
+  #withTrades(result: TradesResult): Partial<State> {
+    this.#window.apply(result);
+    return { result, trades: this.#window.slice() };
+  }
+
+  #withRows(result: RowsResult, query: Query): Partial<State> {
+    if (!query.bars && query.lastEpoch === null) return { result, rows: result.rows };
+    const bars = [...this.#state.bars];
+    const before = bars.findLastIndex((bar) => placeOf(bar) < placeOf(result));
+    const isReplacing = before + 1 < bars.length && placeOf(bars[before + 1]!) === placeOf(result);
+    bars.splice(before + 1, Number(isReplacing), result);
+    const newest = bars.at(-1)!;
+    return { result: newest, rows: newest.rows, bars: bars.slice(-query.bars) };
   }
 
   #change(change: Partial<State>): void {

@@ -29,6 +29,8 @@ export interface Query {
   readonly epochMs: number;
   /** The epoch of its last result, if it is over a fixed interval. */
   readonly lastEpoch: number | null;
+  /** The n of its `LAST n BARS`, or else 0. */
+  readonly bars: number;
   /** Whether it has `ON CHANGE`. */
   readonly onChange: boolean;
 }

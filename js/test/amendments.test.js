@@ -2,8 +2,9 @@ import assert from "node:assert/strict";
 import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 
-import { Client, TradeWindow } from "../dist/index.js";
+import { Client, Stores, TradeWindow } from "../dist/index.js";
 import { parse, PROGRAM, run, startCluster } from "./support/cluster.js";
 import { takeResults } from "./support/events.js";
 
@@ -64,3 +65,27 @@ test("a pending result that tells of amendments resumes from the size that its w
     assert.equal(client.cursor(structuredClone(pending)).queries[0]?.size, 4);
   }
 });
+
+test(
+  "a store's finished bar follows a bust, for the price of one more subscription",
+  { timeout: 60_000 },
+  async (t) => {
+    const stores = new Stores(cluster.feed, { signal: t.signal });
+    const text = "SELECT high FROM amended_trades WHERE symbol = 'B' SINCE EACH 1s EVERY 500ms LAST 600 BARS";
+    const { get, subscribe } = stores.of(text);
+    subscribe(() => {});
+    const finished = () =>
+      get()
+        .bars.slice(0, -1)
+        .flatMap(({ rows }) => rows[0]?.high ?? []);
+    await give("publish --stream b --acks b", "publisher.toml", "symbol,price,qty\nB,1,1\nB,50,1\n");
+    while (!finished().includes("50")) await sleep(10, undefined, { signal: t.signal });
+    const time = readFileSync(join(cluster.dir, "b"), "utf8").match(/\d{19}/g)?.[1];
+    await give("amend", "control.toml", `${header}bust,7,${time},B,50,1,,\n`);
+    while (finished().includes("50")) await sleep(10, undefined, { signal: t.signal });
+    // Until the bar in which the bust took effect is a finished one too.
+    const later = get().bars.length + 3;
+    while (get().bars.length < later) await sleep(10, undefined, { signal: t.signal });
+    assert.deepEqual([finished(), stores.client?.queries.map(({ id }) => id)], [["1"], [1]]);
+  },
+);

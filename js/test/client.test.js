@@ -42,6 +42,7 @@ test("several queries give what the native client gives", async () => {
     step: 3,
     epochMs: 100,
     lastEpoch: null,
+    bars: 0,
     onChange: false,
     columns: ["symbol", "count", "vwap", "open", "high"],
   });

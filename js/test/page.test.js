@@ -7,7 +7,7 @@ import { join } from "node:path";
 import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { freeze, launchBrowser } from "./support/browser.js";
+import { freeze, launchBrowser, topOfChart } from "./support/browser.js";
 import { parse, PROGRAM, run, start } from "./support/cluster.js";
 
 const browser = await launchBrowser();
@@ -89,8 +89,12 @@ test("its buttons make a relay lie, die and come back", async () => {
   });
   await leaves(liar);
   const victim = await relayInUse();
-  await click(`Kill: ${victim}`);
+  await page.focus("#skip");
+  await page.keyboard.press("Enter");
+  await page.waitForFunction(() => document.activeElement?.id === "mode");
+  await page.getByRole("button", { name: `Kill: ${victim}` }).press("Enter");
   await leaves(victim);
+  assert.equal(await page.evaluate(() => document.activeElement?.ariaLabel), `Kill: ${victim}`);
 
   for (const { name } of await relays()) if (name !== victim) await click(`Kill: ${name}`);
   await shows("#freshness", "Stale");
@@ -138,7 +142,7 @@ test("a bad query gets its error, and every example runs", async () => {
 
 test("the broker's screen has a watchlist, candles and movers, and takes a symbol as text", async () => {
   await page.getByRole("link", { name: "A broker's screen" }).click();
-  await shows("#watchlist tr", /^COPPER[\d.]+[+-]?\d+\.\d\d%/);
+  await shows("#watchlist tr", /^COPPER[\d.]+–[+-]?\d+\.\d\d%/);
   await shows("#movers tr", "%");
   const moves = (await page.locator("#movers td:last-child").allInnerTexts()).map((it) =>
     Math.abs(parseFloat(it)),
@@ -169,15 +173,6 @@ test("a bust leaves the watchlist and a finished candle", async () => {
     writeFileSync(join(dir, "rows.csv"), rows);
     return run(PROGRAM, command.split(" "), dir);
   };
-  /** The chart's highest label, as it is next drawn. */
-  const top = () =>
-    page.evaluate(async () => {
-      const pen = /** @type {HTMLCanvasElement} */ (document.getElementById("candles")).getContext("2d");
-      const labels = [0];
-      if (pen) pen.fillText = (text) => labels.push(Number(text.replaceAll(",", "")) || 0);
-      await new Promise((done) => setTimeout(done, 300));
-      return Math.max(...labels);
-    });
   await give("publishers add control --may-amend --operator operator.toml --out control.toml");
   const tape = "symbol,price,qty\nTYPO,100,1\nTYPO,10000,1\n";
   await give("publish --to publisher.toml --stream typo --acks typo.acks rows.csv", tape);
@@ -185,14 +180,14 @@ test("a bust leaves the watchlist and a finished candle", async () => {
     /"seq": ?(\d+).*?(\d{19}).*\n$/.exec(readFileSync(join(dir, "typo.acks"), "utf8")) ?? [];
   await page.getByRole("link", { name: "A broker's screen" }).click();
   await page.fill("#symbol", "TYPO").then(() => click("Add"));
-  await shows("#watchlist tr", /^TYPO10000\+9900/);
+  await shows("#watchlist tr", /^TYPO10000–\+9900/);
   await page.locator("#watchlist").getByRole("button", { name: "TYPO", exact: true }).click();
-  while ((await top()) < 10_000);
+  while ((await topOfChart(page)) < 10_000);
   await shows("#forming", "open –");
   const bust = `action,seq,was_time_ns,symbol,was_price,was_qty\nbust,${seq},${time},TYPO,10000,1\n`;
   await give("amend --to control.toml rows.csv", bust);
-  await shows("#watchlist tr", /^TYPO1000\.00%1×/);
-  while (Math.round(await top()) !== 100);
+  await shows("#watchlist tr", /^TYPO100–0\.00%1×/);
+  while (Math.round(await topOfChart(page)) !== 100);
   await page.getByRole("link", { name: "Any query" }).click();
   await shows("#freshness", "Fresh");
 });

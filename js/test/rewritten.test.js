@@ -6,7 +6,7 @@ import { join } from "node:path";
 import { after, test } from "node:test";
 
 import { Client, TradeWindow, verify } from "../dist/index.js";
-import { servePage } from "./support/browser.js";
+import { servePage, topOfChart } from "./support/browser.js";
 import { PROGRAM, resultsOf, run, startCluster } from "./support/cluster.js";
 import { takeUntil } from "./support/events.js";
 
@@ -54,6 +54,7 @@ test("a client, a cursor from before, a recording and the page are told", async 
     ]);
   await show(3, "also lost".length);
   await page.getByText("also lost").waitFor();
+  while ((await topOfChart(broker)) < "also lost".length) t.signal.throwIfAborted();
   const running = await Client.open(cluster.feed, [QUERY], { record: true, signal: t.signal });
   const before = resultsOf(await takeUntilRef(running, "also lost"));
   const [kept, lost] = before.flatMap((result) => ("added" in result ? result.added : []));
@@ -92,6 +93,9 @@ test("a client, a cursor from before, a recording and the page are told", async 
   assert.deepEqual(await page.locator("td:last-child").allTextContents(), ["new", "kept"]);
   assert.match(await page.innerText("#log"), /Rewritten/);
   await show(1, "new".length);
+  const tape = broker.locator("#tape tbody", { hasText: /^[\d:]{8}31[\d:]{8}41$/ });
+  await Promise.all([tape.waitFor(), broker.locator("#log", { hasText: "Rewritten" }).waitFor()]);
+  while (Math.floor(await topOfChart(broker)) !== "kept".length) t.signal.throwIfAborted();
   const quiet = await Client.open(cluster.feed, [`${QUERY} ON CHANGE`], { signal: t.signal });
   const unchanged = (await takeUntil(quiet, ({ event }) => event === "unchanged")).at(-1);
   assert.equal(unchanged?.event === "unchanged" && unchanged.timeline, 1);

@@ -137,6 +137,19 @@ test("an interval's parts have their starts, and a store keeps them all", async 
   );
 });
 
+test("a store keeps its last bars, of which the newest is forming", async (t) => {
+  const store = new Stores(feed, { signal: t.signal }).of(
+    "SELECT count FROM trades SINCE EACH 1s LAST 3 BARS",
+  );
+  const first = await reaches(store, "fresh");
+  await until(() => (store.get().result?.epoch ?? 0) > (first.result?.epoch ?? 0) + 35);
+  const { bars, result } = store.get();
+  const [start, end] = [bars[0]?.start_ns, bars[2]?.start_ns];
+  const { results } = await queryParts(feed, "SELECT count FROM trades EVERY 1s", { start, end });
+  const shown = (/** @type {object} */ bar) => "rows" in bar && "start_ns" in bar && [bar.start_ns, bar.rows];
+  assert.deepEqual(bars.map(shown), [...results, result ?? {}].map(shown));
+});
+
 /** @type {Record<string, <T extends object>(value: T) => T>} */
 const WRAPPERS = {
   "in a deep proxy": function wrap(value) {

@@ -460,8 +460,12 @@ impl<'a> Row<'a> {
 /// Turnover over volume in billionths, rounded half to even.
 fn vwap(sums: &Sums) -> Option<I256> {
     let volume = I256::from(sums.volume);
-    let floor = sums.turnover.checked_div_euclid(volume)?;
-    let twice_rest = (sums.turnover - floor * volume) * 2;
+    // Nearly every turnover fits, and the wide division takes several times as long in WebAssembly.
+    let (floor, rest) = match u128::try_from(sums.turnover) {
+        Ok(narrow) => (narrow.checked_div(sums.volume)?.into(), (narrow % sums.volume).into()),
+        Err(_) => sums.turnover.checked_div_rem_euclid(volume)?,
+    };
+    let twice_rest = rest + rest;
     Some(if twice_rest > volume || (twice_rest == volume && floor & 1 == 1) { floor + 1 } else { floor })
 }
 

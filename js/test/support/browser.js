@@ -51,10 +51,10 @@ export async function servePage(t, cluster) {
   const relays = JSON.stringify([{ name: "relay-0", address: cluster.addresses(0)[0], conduct: "honest" }]);
   /** @type {Record<string, string | Buffer>} */
   const files = { "/feed.toml": cluster.feed, "/relays": relays };
-  for (const name of ["index.html", "page.js", "tickproof.wasm"])
+  for (const name of ["index.html", "page.js", "page.css"])
     files[`/${name}`] = readFileSync(new URL(name, built));
   const server = createServer(({ url = "" }, reply) => {
-    const type = { ".js": "text/javascript", ".wasm": "application/wasm" }[extname(url)] ?? "text/html";
+    const type = { ".js": "text/javascript", ".css": "text/css" }[extname(url)] ?? "text/html";
     reply.setHeader("content-type", type).end(files[url.replace(/\?.*/, "")]);
   }).listen(0, "127.0.0.1");
   const [browser] = await Promise.all([launchBrowser(), once(server, "listening")]);
@@ -66,3 +66,13 @@ export async function servePage(t, cluster) {
     return page;
   };
 }
+
+/** @type {(page: import("playwright-core").Page) => Promise<number>} The highest label of the broker's chart, as it is next drawn. */
+export const topOfChart = (page) =>
+  page.evaluate(async () => {
+    const pen = /** @type {HTMLCanvasElement} */ (document.getElementById("candles")).getContext("2d");
+    const labels = [0];
+    if (pen) pen.fillText = (text) => labels.push(Number(text.replaceAll(",", "")) || 0);
+    await new Promise((done) => setTimeout(done, 300));
+    return Math.max(...labels);
+  });

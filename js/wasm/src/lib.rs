@@ -19,6 +19,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use serde::Deserialize;
+use tickproof_core::query::Last;
 use tickproof_core::{Epoch, Event, Feed, FeedFile, Query, QueryId, Start, Stopwatch, Timetable};
 use tickproof_delivery::{Action, LinkId, Options, Subscriber};
 use tickproof_session::{
@@ -295,11 +296,12 @@ impl Client {
         let timetable = Timetable::new(&self.feed, &query)?;
         let (step, on_change, epoch_ns) = (timetable.step(), query.on_change, self.feed.epoch_ns);
         let last = serde_json::to_string(&timetable.count().and_then(|_| timetable.last_by(Epoch::MAX)))?;
+        let bars = if let Some(Last::Bars(bars)) = query.last { bars } else { 0 };
         let columns = serde_json::to_string(&query.names())?;
         let start = self.cursor.start(id, first);
         let subscribed = self.replays.subscribe(&mut self.subscriber, query, start, &self.feed, time(now_ms));
         assert_eq!(subscribed, Ok(QueryId(id as u32)), "it takes what the cursor has taken");
-        let times = format!(r#""step":{step},"epochMs":{epoch_ns}e-6,"lastEpoch":{last}"#);
+        let times = format!(r#""step":{step},"epochMs":{epoch_ns}e-6,"lastEpoch":{last},"bars":{bars}"#);
         Ok(format!(r#"{{"id":{id},{times},"onChange":{on_change},"columns":{columns}}}"#))
     }
 }

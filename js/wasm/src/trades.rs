@@ -54,15 +54,20 @@ fn tabulate(out: &mut Vec<u8>, trades: &[Trade]) -> Vec<Record> {
             next
         })
     };
+    // A batch's trades share a time, and there are few sides, so neither is worth a lookup for each trade.
+    let (mut time, mut sides) = ((None, 0), [None; 3]);
     let records = trades.iter().map(|trade| {
+        if time.0 != Some(trade.time_ns) {
+            time = (Some(trade.time_ns), place(Some(Text::Time(trade.time_ns))));
+        }
         [
             trade.seq.0 as u32,
             (trade.seq.0 >> 32) as u32,
-            place(Some(Text::Time(trade.time_ns))),
+            time.1,
             place(Some(Text::Plain(&trade.symbol))),
             place(Some(Text::Price(trade.price))),
             place(Some(Text::Qty(trade.qty))),
-            place(trade.side.name().map(Text::Plain)),
+            *sides[trade.side as usize].get_or_insert_with(|| place(trade.side.name().map(Text::Plain))),
             place((!trade.reference.is_empty()).then_some(Text::Plain(&trade.reference))),
             place((!trade.kind.is_regular()).then(|| Text::Plain(trade.kind.name()))),
         ]

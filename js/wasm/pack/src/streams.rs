@@ -89,6 +89,16 @@ impl<P: FnMut(Stream) -> Option<u8>> Walk<P> {
                 0x0b => (Stream::Opcodes, 1),
                 _ => return Some(()),
             },
+            0xfd => match self.number(Stream::Opcodes)? {
+                // v128's loads and stores
+                0x00..=0x0b | 0x5c | 0x5d => self.byte(Stream::Opcodes).map(|_| (Stream::Offsets, 1))?,
+                // v128.const and i8x16.shuffle
+                0x0c | 0x0d => return self.bytes(Stream::Constants, 16),
+                // Those that name a lane, some after an offset
+                0x15..=0x22 => (Stream::Opcodes, 1),
+                0x54..=0x5b => (Stream::Opcodes, 3),
+                _ => return Some(()),
+            },
             _ => return Some(()),
         };
         self.numbers(stream, operands)

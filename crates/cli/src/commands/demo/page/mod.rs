@@ -21,11 +21,10 @@ use tokio::net::TcpListener;
 use super::show::Show;
 
 /// Each file's path, type and content.
-const FILES: [(&str, &str, &[u8]); 4] = [
+const FILES: [(&str, &str, &[u8]); 3] = [
     ("/", "text/html; charset=utf-8", include_bytes!("built/index.html")),
     ("/page.css", "text/css", include_bytes!("built/page.css")),
     ("/page.js", "text/javascript", include_bytes!("built/page.js")),
-    ("/tickproof.wasm", "application/wasm", include_bytes!("built/tickproof.wasm")),
 ];
 
 /// The page runs only its own code, reaches only this machine, and cannot be framed to steal a click.
