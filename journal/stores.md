@@ -36,4 +36,4 @@ A `TradeWindow` is the exception. It is plain data, because a template should fo
 
 A store subscribes again when a result tells of an amendment in a finished bar. My first version did so for every such result, and the page's test passed. A test that counted subscriptions found ten where one was due:
 the bar in whose time the bust took effect tells of it at every replay. The second version asked once, from the newest result, and kept the busted price, since finished bars have only the amendments from before the first result's step.
-It now asks once, from the next result.
+It now waits for the next result, and asks then.

@@ -54,9 +54,7 @@ export class Keeper {
   readonly #listeners = new Set<{ listener: (state: State) => void }>();
   #state = WAITING;
   #window = new TradeWindow();
-  #running: { client: Client; query: Query; isLive?: boolean } | undefined;
-  /** The epoch of the last result that had the bars proven again. */
-  #restatedAt = -1;
+  #running: { client: Client; query: Query; isLive?: boolean; isRestated?: boolean } | undefined;
 
   /** `onDemand` is called when it may need to be started or stopped. */
   constructor(text: string, onDemand: () => void, onNotice: (event: Notice) => void) {
@@ -82,9 +80,7 @@ export class Keeper {
     if (this.#running?.client === client) return;
     try {
       const onEvent = (event: QueryEvent) => this.#take(event);
-      // Finished bars have the amendments from before the first result's step, so the newest could be too early for them.
-      const from = this.#state.bars.length ? undefined : "newest";
-      let query = client.subscribe(this.#text, { from, onEvent });
+      let query = client.subscribe(this.#text, { from: "newest", onEvent });
       if (query.lastEpoch !== null) {
         // An interval is shown from its first part.
         client.unsubscribe(query.id);
@@ -144,10 +140,13 @@ export class Keeper {
   /** Asks again after an amendment of a finished bar. The bars on show stay until each has been proven again. */
   #followAmendments(result: RowsResult): void {
     const running = this.#running!;
-    // The first bars come with every amendment in them, but still tell of those that took effect in their time.
+    // The first bars tell of amendments that took effect in their time, although they come with those in them.
     running.isLive ||= running.client.isCurrent(result);
-    if (!running.isLive || result.epoch <= this.#restatedAt || !isRestating(result, this.#state.bars)) return;
-    this.#restatedAt = result.epoch;
+    // Finished bars have only the amendments from before the newest result's step, so this waits for the next.
+    if (!running.isRestated) {
+      running.isRestated = running.isLive && isRestating(result, this.#state.bars);
+      return;
+    }
     this.#leave();
     this.#onDemand();
   }

@@ -67,7 +67,7 @@ test("a pending result that tells of amendments resumes from the size that its w
 });
 
 test(
-  "a store's finished bar follows a bust, for the price of one more subscription",
+  "a store's finished bar follows a bust, and the store then stops asking again",
   { timeout: 60_000 },
   async (t) => {
     const stores = new Stores(cluster.feed, { signal: t.signal });
@@ -83,9 +83,13 @@ test(
     const time = readFileSync(join(cluster.dir, "b"), "utf8").match(/\d{19}/g)?.[1];
     await give("amend", "control.toml", `${header}bust,7,${time},B,50,1,,\n`);
     while (finished().includes("50")) await sleep(10, undefined, { signal: t.signal });
-    // Until the bar in which the bust took effect is a finished one too.
-    const later = get().bars.length + 3;
-    while (get().bars.length < later) await sleep(10, undefined, { signal: t.signal });
-    assert.deepEqual([finished(), stores.client?.queries.map(({ id }) => id)], [["1"], [1]]);
+    const threeBarsLater = async () => {
+      for (const later = get().bars.length + 3; get().bars.length < later;)
+        await sleep(10, undefined, { signal: t.signal });
+      return stores.client?.queries.map(({ id }) => id);
+    };
+    // The bar in which the bust took effect tells of it at every replay.
+    const settled = await threeBarsLater();
+    assert.deepEqual([await threeBarsLater(), finished()], [settled, ["1"]]);
   },
 );
