@@ -7,7 +7,7 @@ The second problem was the same file. As a `.wasm` beside the code, it was left 
 
 ## Where the bytes were
 
-I expected time zones and curve tables. They were 57 and 8 kB of the 777. The rest is code, and no one part of it is large. These are what each part's functions add to the packed module of 424 kB, found by replacing them with traps:
+I expected time zones and curve tables. They were 57 and 8 kB of the 777. The rest is code, and no one part of it is large. These are what each part's functions added to the first packed module, of 424 kB. I found them by replacing those functions with traps:
 
 | Part | kB |
 |---|---|
@@ -39,13 +39,40 @@ Each row is measured on top of the kept rows above it.
 | No inlining in MIR; no inlining in LLVM | | The same; 28 more | Lost |
 | Offsets as differences; locals by recency | | 6 fewer; 5 more | Not worth a packer that rewrites numbers; lost |
 
-The curve's tables are off in WebAssembly, which saves 8 kB now and 30 kB of a subscriber that signs. Features that came meanwhile took the module back up.
+The curve's tables are off in WebAssembly, which saves 8 kB now and 30 kB of a subscriber that signs. With the features that came meanwhile, the script is 424 kB, beside 14 kB of JavaScript before it is minified.
 
 ## Speed
 
 My first timings, which were the best of 14 runs on a busy machine, said that `"z"` cost nothing. `js/bench/verifying.js` then showed a board and a large `SELECT *` 25 to 40% slower, while small results had gained from the curve at level 3.
 SIMD, level 3 for five small crates, and a VWAP that divides in 128 bits where it can took that back. The last alone moved a board from 1.13 times its old cost to 0.92. Level `"s"` would have cost 43 kB. Not sharing generics, and the standard library's quick sorts, gained nothing that I could measure.
 SIMD shuts out Safari before 16.4.
+
+Microseconds for a result in Node 20, as the best and the median of 21 turns, on a machine with a load of about 100:
+
+| Query | 0.5.0 | Before this work | After |
+|---|---|---|---|
+| One VWAP | 166, 328 | 157, 331 | 145, 190 |
+| A list of three | 162, 290 | 177, 290 | 158, 236 |
+| A board of 1,000 symbols | 917, 1,395 | 895, 1,248 | 870, 1,275 |
+| The large trades | 148, 153 | 149, 153 | 130, 138 |
+| All of 5,000 trades a second | 587, 638 | 560, 634 | 572, 653 |
+
+A run just before the last change, which spares two lookups for each trade, had the board's median 11% and the last row's 12% over 0.5.0's. So the two large results are about level, within a noise of that size.
+
+## The line
+
+`js/bench/slow-line.js`, with both releases' clients on the same relay of this one, in turns. The host withheld 1.5 s of three cores' time during the first two rows, which took 80 s.
+
+| Until a fresh result | 0.5.0 | After | Aim |
+|---|---|---|---|
+| Opening, in s | 5.35, 5.43, 5.37, 5.32, 5.46 | 3.78, 3.83, 3.82, 3.87, 3.84 | 3 |
+| Cached, in s | 1.31, 1.37, 1.34, 1.34, 1.31 | 1.14, 1.15, 1.11, 1.16, 1.09 | 1.2 |
+| Five minutes offline, in s | 10.43, 8.85, 5.51, 5.32, 10.83, 5.10 | 1.16, 0.97, 0.87, 1.16, 0.91, 0.77 | 1.5 |
+| The same, in kB | 1,640, 880, 871, 833, 1,575, 864 | 16.3, 21.3, 22.7, 18.3, 22.6, 14.7 | 20 |
+
+Loading the verifier while the feed's file is fetched took the cached time from 1.24 s to 1.13. In a run that shared its cores with ten test networks, the worst openings were 23 s for 0.5.0 and 6.9 s after.
+The last two rows have `LATEST ONLY` after. Its bytes are about those of one first window, which was 11 to 24 kB in the cached openings, so three runs of six miss the aim.
+Without that clause, the new client took 3.3 to 5.5 MB and 17 to 29 s on relays of d2e9011f and 997ceb2e, which is several times what 0.5.0's client takes.
 
 ## What 300 kB would take
 
