@@ -36,13 +36,13 @@ fn delivers_what_the_relay_did(peer: &str) {
 }
 
 #[test]
-#[ignore = "needs valkey-server, nats-server and bun: see docs/peers.md"]
+#[ignore = "needs valkey-server, nats-server and bun: see docs/benchmarking.md"]
 fn each_broker_delivers_what_the_relay_did() {
     ["valkey", "nats", "nats-wss", "uws"].into_iter().for_each(delivers_what_the_relay_did);
 }
 
 #[test]
-#[ignore = "needs bun: see docs/peers.md"]
+#[ignore = "needs bun: see docs/benchmarking.md"]
 fn a_vendors_json_has_one_message_for_each_row_that_changed() {
     let Some(report) = report_beside("uws-json") else { return };
     let number = |value: &serde_json::Value| value.as_f64().unwrap();

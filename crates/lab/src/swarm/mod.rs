@@ -1,4 +1,4 @@
-//! Many simulated subscribers, each the product's state machine. `docs/swarm.md` says what they share.
+//! Many simulated subscribers, each the product's state machine. The crate's README says what they share.
 
 mod browser;
 mod deal;
