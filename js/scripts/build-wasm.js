@@ -37,7 +37,7 @@ async function settings() {
   const args = ["build", ...RELEASE, "--target", TARGET];
   const sysroot = String(await run("rustc", ["--print", "sysroot"])).trim();
   if (!existsSync(join(sysroot, "lib/rustlib/src/rust"))) {
-    console.warn("The verifier will be a seventh larger without `rustup component add rust-src`.");
+    console.warn("The verifier will be an eighth larger without `rustup component add rust-src`.");
     return { args, env: { CARGO_ENCODED_RUSTFLAGS: flags.join("\x1f") } };
   }
   // The module imports nothing, so a panic has nowhere to print. Built anew, the standard library only traps.
