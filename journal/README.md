@@ -14,6 +14,7 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | [query-shapes](query-shapes.md) | What other queries cost, and why a state hands its open page's summaries on |
 | [leaving-edge](leaving-edge.md) | Held spans open in turns, and bars lie in a chain and then in columns |
 | [packed-numbers](packed-numbers.md) | Shorter codes for leaving edges and boards, and why there is no ticker |
+| [what-is-left-of-a-subscriber](what-is-left-of-a-subscriber.md) | Cheaper boards and frames, why the rest is the kernel's, and deferred interrupts on one core |
 | [shared-openings](shared-openings.md) | Opening each held span once for all subscribers |
 | [page-end](page-end.md) | Blocks of lanes rebuild side by side, and a page file is hashed in parts |
 | [signature-check](signature-check.md) | A table of the signing key's multiples, and not a faster backend |

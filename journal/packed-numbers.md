@@ -106,7 +106,7 @@ These are from one pair of runs side by side on a busy machine, with the verifie
 | Two lists of `close` | 81, 58 | 177, 153 |
 | A top ten | 7,913, 8,151 | 5,238, 6,069 |
 
-"Before" has quotes. The added 39 µs are about 5 for a subscriber of the whole workload. A page is packed again for each subscriber, since its code adapts to the lanes before it. Pages that stood alone could be packed once, for an estimated 3% more bytes.
+"Before" has quotes. The added 39 µs are about 5 for a subscriber of the whole workload. A page is packed again for each subscriber, since its code adapts to the lanes before it. Pages that stood alone could be packed once, for an estimated 3% more bytes. That was [built later](shared-openings.md).
 The WebAssembly grew from 2,041 to 2,100 kB before `wasm-opt`, and from 773 to 794 kB compressed.
 
 ## Wrong guesses

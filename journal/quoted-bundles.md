@@ -59,4 +59,4 @@ So two thirds of 0.5.0's time lies at the roofline of this transport. Bytes fell
 | `weekday.toml`, 12,000 | 6,150; 1.81 | 2,830; 1.75 to 1.83 |
 
 Outside the kernel, a subscriber of `weekday.toml` takes 26 µs a second, of which 16 are the lists whose windows slide. A frame of two such lists takes 91 µs with its leaving edges, which are opened and packed for each subscriber
-anew. Making those once for each lane and page is the next thing to try.
+anew. They are [now made once](shared-openings.md).
