@@ -23,7 +23,7 @@ Each alone passes 250 ms. But only the step's last epoch is news when the result
 | Take one side of a cut page as the page's sum less the other | It leaves a third of the bytes, and works only for sums. Not built |
 | Have the exchange sign tables by side beside the head, as it does the cut | Stored history would lack them, so first windows and their leaving edges would stay. Not built |
 | Send each epoch as it comes, by every lane, with no change to the verifier | Each update repeats about 600 kB of lanes, and the leaving edge of up to 3.5 MB stays with the result. Not built |
-| **Send cut pages by the market's lane as they come, whole pages by every lane, and the leaving edge early** | Kept. [The protocol](../docs/protocol.md#steps-that-are-sent-ahead) has the two rules that it adds |
+| **Send cut pages by the market's lane as they come, whole pages by every lane, and the leaving edge early** | Kept. [The protocol](../crates/core/README.md#steps-that-are-sent-ahead) has the two rules that it adds |
 
 Whether the early edge has been sent is not in the cursor. A relay of 0.3.0 would refuse such a cursor, and sending the edge again costs only a move's first step.
 

@@ -15,7 +15,7 @@ Publish 1 at 100 and 1 at 10,000, and bust the second. `last` and `prev_close` s
 | Let the verifier search backwards | Rejected on paper. A proof hashes a tree from the oldest node on, and a log comes before its tree, so this needs a second kind of walk |
 | **The relay states the page of the last trade that stands, and the verifier checks it** | Chosen. The existing walk looks back to that page, and holes do the rest. Nothing that is signed or stored changes |
 
-The stated page is a hint of the proof's shape, which proofs otherwise avoid. It is safe because exactly one value passes. [The protocol](../docs/protocol.md#amendments) has the rule and the argument.
+The stated page is a hint of the proof's shape, which proofs otherwise avoid. It is safe because exactly one value passes. [The protocol](../crates/core/README.md#amendments) has the rule and the argument.
 
 A span's summary has its last price but not that trade's epoch. A span always has a trade in its last page, so the page is the finest unit that needs no further file.
 

@@ -3,7 +3,7 @@
 ## The problem
 
 One mistyped price stayed in every high for a day, because nothing could take a trade back. A bust must be as provable as a trade, and a subscriber must get the same result whether it is live or late.
-All of that is decided in the trusted crate, so the aim was the fewest rules that are exact. [The protocol](../docs/protocol.md#amendments) has the result.
+All of that is decided in the trusted crate, so the aim was the fewest rules that are exact. [The protocol](../crates/core/README.md#amendments) has the result.
 
 ## Options
 

@@ -171,7 +171,7 @@ Nothing has to stop if you keep this order, and all stored data carries over. Ta
 - A subscriber settles at a near relay, and keeps a standby in another region and company. It pays for all its retries from [one budget](../docs/delivery.md), so that an outage does not multiply a crowd's requests. If a failover leads to a slow or lying relay, it [soon moves on](../docs/delivery.md#after-a-move).
 - [A busy relay](../docs/overload.md) queues new subscribers, merges two epochs into one update, says when its feed is late, and keeps heavy proofs out of the way of light ones. It does not count datagrams as lost while they wait on a busy subscriber's machine.
 - A relay core serves [1.3 to 1.4 times as many](audience-runs.md#the-release) of a broker's customers, and sends each 23% fewer bytes. A market of many symbols also costs less time and memory.
-- A board with a filter is [sent most of each step ahead](../docs/protocol.md#steps-that-are-sent-ahead), so its results come sooner in a large market.
+- A board with a filter is [sent most of each step ahead](../crates/core/README.md#steps-that-are-sent-ahead), so its results come sooner in a large market.
 - [Large updates](../docs/delivery.md#large-updates) and first windows reach distant subscribers sooner. For that, [let relays use BBR](../docs/relay.md#distant-subscribers).
 - On a market of many symbols, heads and results come much sooner at the end of a page and in a burst.
 - A relay sends up to 200,000 packets a second, and more only while updates wait, so that it does not overflow a virtual network card.
