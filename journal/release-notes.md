@@ -134,7 +134,7 @@ Nothing has to stop if you keep this order, and all stored data carries over. Ta
 10. Install the new alert rules and systemd unit. The unit listens on IPv6 too, so check your firewall, or put `HOST=0.0.0.0` in `/etc/tickproof/relay-PORT.env`.
 11. To use kinds of trade, run `tickproof kinds enable`. Run it again after restoring an earlier backup. Once a feed has a kind, an older client's query that names no symbols is refused if it has `GROUP BY`, or bounds on both price and quantity with a window of 26 s or more.
 12. Only now give relays regions, companies, weights or URLs, since a server of 0.3.0 cannot read such a list. Allow a relay 2.5 open files for each subscriber that uses a stream. Set `--max-bytes` on a relay behind a proxy.
-13. To bust or correct trades, run [`tickproof amendments enable`](../docs/amendments.md#amendments-on-a-feed-from-an-earlier-release). From a feed's first amendment on, relays refuse every query of an older client, and tell it to upgrade.
+13. To bust or correct trades, run [`tickproof amendments enable`](../docs/upgrading.md#data-of-earlier-releases). From a feed's first amendment on, relays refuse every query of an older client, and tell it to upgrade.
 
 ### New
 
