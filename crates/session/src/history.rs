@@ -14,7 +14,8 @@ use tickproof_core::{Answer, Epoch, HistoryMark, Timeline};
 pub enum History {
     /// Prints as its number.
     Timeline(Timeline),
-    /// Prints as the mark's key and stints: six or eleven hexadecimal numbers, joined by `-`.
+    /// Prints as the mark's key and stint: six hexadecimal numbers, joined by `-`. One with two stints is packed, since readers
+    /// have only 100 characters for it and an epoch.
     Stint(HistoryMark),
 }
 
@@ -27,8 +28,11 @@ pub struct HistoryError;
 const EDGE: usize = 1;
 const FIRST: usize = 2;
 const RESUMED: usize = 3;
-/// How many numbers a mark with a stint has at least.
+/// How many numbers a mark with a stint has.
 const NUMBERS: usize = 7;
+/// A packed mark has its key, and then ten numbers of this many digits in this radix.
+const PACKED_DIGITS: usize = 8;
+const PACKED_RADIX: u32 = 36;
 
 impl History {
     /// That of a result.
@@ -76,7 +80,20 @@ impl fmt::Display for History {
             Self::Stint(mark) => {
                 let mut numbers = Vec::from(mark);
                 numbers.remove(EDGE);
-                f.write_str(&Vec::from_iter(numbers.iter().map(|number| format!("{number:x}"))).join("-"))
+                if numbers.len() < NUMBERS {
+                    let numbers = Vec::from_iter(numbers.iter().map(|number| format!("{number:x}")));
+                    return f.write_str(&numbers.join("-"));
+                }
+                let digit = |number: u64, place: usize| {
+                    let radix = u64::from(PACKED_RADIX);
+                    char::from_digit((number / radix.pow(place as u32) % radix) as u32, PACKED_RADIX)
+                };
+                write!(f, "{:x}-", numbers[0])?;
+                let digits = |number: &u64| {
+                    let number = *number;
+                    (0..PACKED_DIGITS).rev().flat_map(move |place| digit(number, place))
+                };
+                f.write_str(&String::from_iter(numbers[1..].iter().flat_map(digits)))
             }
         }
     }
@@ -89,10 +106,34 @@ impl FromStr for History {
         if let Ok(timeline) = text.parse() {
             return Ok(Self::Timeline(Timeline(timeline)));
         }
-        let numbers = text.split('-').map(|number| u64::from_str_radix(number, 16).map_err(|_| HistoryError));
-        let mut numbers = numbers.collect::<Result<Vec<_>, _>>()?;
+        let number = |digits: &str, radix| u64::from_str_radix(digits, radix).ok();
+        let numbers: Option<Vec<_>> = match Vec::from_iter(text.split('-'))[..] {
+            [key, packed] if packed.len() == 10 * PACKED_DIGITS => {
+                let starts = (0..packed.len()).step_by(PACKED_DIGITS);
+                let stints = starts.map(|at| number(packed.get(at..at + PACKED_DIGITS)?, PACKED_RADIX));
+                [number(key, 16)].into_iter().chain(stints).collect()
+            }
+            ref parts if parts.len() + 1 == NUMBERS => parts.iter().map(|part| number(part, 16)).collect(),
+            _ => None,
+        };
+        let mut numbers = numbers.ok_or(HistoryError)?;
         numbers.insert(EDGE, 0);
-        let mark = (numbers.len() >= NUMBERS).then(|| HistoryMark::try_from(numbers).ok()).flatten();
+        let mark = HistoryMark::try_from(numbers).ok();
         mark.map(|mark| Self::Stint(mark.at(Epoch(0)))).ok_or(HistoryError)
+    }
+}
+
+/// `docs/serve.md` promises ids of at most 100 characters, and an id is an epoch, `@` and a history.
+#[test]
+fn the_longest_history_is_read_back_and_fits_in_an_id() {
+    let (epoch, most) = ((1 << 40) - 2, (1 << 40) - 1);
+    let stints = [[epoch, most, most, most, u32::MAX.into()], [1, 2, 0, 36, 1]];
+    for stints in [&stints[..1], &stints, &[stints[0]; 2]] {
+        let mark = HistoryMark::try_from([&[1000 * 1024, 0], stints.as_flattened()].concat()).unwrap();
+        let history = History::of_mark(mark, Epoch(epoch));
+        let text = history.to_string();
+        assert_eq!(text.parse::<History>().unwrap(), history);
+        assert!(format!("{epoch}@{text}").len() <= 100, "{text}");
+        assert!(stints.len() == 1 || text[..text.len() - 1].parse::<History>().is_err());
     }
 }
