@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::PathBuf;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
 
 use tickproof_exchange::{Node, NodeId, NodeStatus, Options};
 use tickproof_forest::{FileId, Kind};
@@ -123,26 +125,38 @@ fn a_leader_that_returns_with_an_older_disk_of_its_own_term_does_not_campaign() 
 #[test]
 #[ignore = "long"]
 fn an_entry_in_flight_survives_the_loss_of_its_first_copy() {
+    assert!((0..5).any(|_| lose_the_first_copy_of_an_entry()), "no witness has marked the entry");
+}
+
+/// Says whether a witness has marked the entry. After a stall of the machine none may have, and then nobody relies on it.
+fn lose_the_first_copy_of_an_entry() -> bool {
     let mut cluster = Cluster::start(5);
     let mut stream = cluster.stream("a");
     let [leader, first, late, d, e] = cluster.roles();
     // Only `first` gets the batch, and forgets it. Then `late` gets it, which makes three of five.
-    cluster.cut(&[leader], &[late, d, e]);
-    cluster.isolate(&[d]);
-    cluster.isolate(&[e]);
+    cluster.join_only(&[[leader, first]]);
     cluster.send_to_the_cut_off(leader, &mut stream, 5);
-    std::thread::sleep(std::time::Duration::from_millis(50));
+    sleep(Duration::from_millis(50));
     cluster.kill(&[first]);
     cluster.wipe(first);
-    cluster.heal();
-    cluster.isolate(&[leader, late]);
+    let mark = |cluster: &Cluster| cluster.register(0).mark.map(|mark| mark.index);
+    let (before, began) = (mark(&cluster), Instant::now());
+    // What the cuts have held up would reach `d` and `e` in any moment without them.
+    cluster.join_only(&[[leader, late], [first, d], [first, e], [d, e]]);
+    while mark(&cluster) == before && began.elapsed() < QUIET {
+        sleep(Duration::from_millis(1));
+    }
+    let is_marked = mark(&cluster) > before;
     cluster.restart(first);
-    // With `d` and `e` it would be a majority that never saw the batch.
-    cluster.wait_for_reason(first, "no answer from");
-    cluster.assert_halted();
+    if is_marked {
+        // With `d` and `e` it would be a majority that never saw the batch.
+        cluster.wait_for_reason(first, "no answer from");
+        cluster.assert_halted();
+    }
     cluster.heal();
     stream.ack();
     cluster.finish(5);
+    is_marked
 }
 
 #[test]
@@ -270,7 +284,7 @@ fn a_member_that_stops_cleanly_and_returns_with_an_older_disk_loses_nothing() {
         |status: NodeStatus| status.waiting.is_none_or(|why| why.contains("witnesses have recorded"));
     for _ in 0..2 {
         eventually("it goes on or waits", || has_decided(cluster.status(1)).then_some(()));
-        std::thread::sleep(QUIET);
+        sleep(QUIET);
         cluster.judge.lock().check();
         cluster.kill(&[1]);
         cluster.restart(1);
@@ -421,7 +435,7 @@ fn a_node_that_cannot_open_its_history_names_the_cause() {
     struct SlowToFree;
     impl Drop for SlowToFree {
         fn drop(&mut self) {
-            std::thread::sleep(QUIET / 3);
+            sleep(QUIET / 3);
         }
     }
     let cluster = Cluster::init(1, Vec::new());
