@@ -50,6 +50,10 @@ Asking in the first request would save that round trip, and change every replay'
 One that has lost results, and has started or resumed since the last lost restart, is still told with no epoch. Take two runs in which its place is epoch 95 of a stint that began at 85, and it meets a stint that began at 50 and follows the feed's first.
 In the first run the lost stints began at 40, 60 and 85, and in the second at 55, 60 and 85. The branch is 40 in one and 50 in the other. Its inputs differ only in a 14-byte hash of stints that no node has any more, and searching for those takes the fourth power of the epochs.
 
+That was listed as a case that no program can tell, which was wrong. The two runs differ before the rollback, when any relay shows their stints, and a subscriber that keeps running does tell them apart. They look alike only because a cursor drops the list and a newcomer does not ask for it. So it is an open bug.
+
+With two stints, a result's `history` took over 100 characters with its epoch once a feed was 19 days old. Readers of `serve` store 100. So that form is written in radix 36, with no separators.
+
 A recording of an `ALIGNED TO` query drops that list where the clocks change. If it was replaying across such a change between two restarts that were then rolled back, it fails to verify.
 
 ## A place with only an epoch

@@ -763,6 +763,13 @@ fn so_it_is_to_a_cursor_that_was_replaying_older_results() {
     assert_eq!(told_after_lost_restarts(41, true), [None]);
 }
 
+/// One that has not resumed is told the epoch, by the stints that its cursor leaves out.
+#[test]
+#[should_panic = "it knew those stints"]
+fn known_issue_a_cursor_that_has_lost_results_to_several_restarts_is_told_the_epoch() {
+    assert_eq!(told_after_lost_restarts(49, true), [Some(40)], "it knew those stints");
+}
+
 /// It has started after the last of the lost restarts, and comes back in each way that it can.
 #[test]
 fn a_replay_that_ends_before_the_branch_is_not_told_however_many_restarts_are_lost() {
