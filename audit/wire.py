@@ -1,4 +1,4 @@
-"""The little of docs/protocol.md and docs/feed.md that hearing heads takes."""
+"""The little of vectors/encodings.md and crates/feed/README.md that hearing heads takes."""
 
 FEED_PREAMBLE = b"TPF2"
 FEED_HELLO, FEED_RECEIPT, FEED_BEAT, FEED_DATA = 0, 2, 3, 8

@@ -33,7 +33,7 @@ So even the best case gives 1.7 times, and twice would need more than plain UDP 
 A connection took 2.7 KB in it, against 25 in quinn, 31 in quiche and 66 in noq. A handshake took 180, 260, 350 and 370 µs, so 40,000 browsers that fail over need at least 7 s of a core.
 
 **Deferred interrupts** (`gro_flush_timeout=500000` and `napi_defer_hard_irqs=2`) project to a quarter more browsers with no new code, and help uWebSockets as much. Two things temper that.
-Interrupts are unusually dear in this virtual machine, and a real card that coalesces them has probably taken most of the gain. And four runs of the real relay with `--coalesce` and 10,000 browsers or more, on contested cores, had waits of seconds. No real card was tried. [A later measurement](what-is-left-of-a-subscriber.md) tried deferring on one full core.
+Interrupts are unusually dear in this virtual machine, and a real card that coalesces them has probably taken most of the gain. And four runs of the real relay with `--coalesce` and 10,000 browsers or more, on contested cores, had waits of seconds. No real card was tried. [A later measurement](what-is-left-of-a-subscriber.md) met those waits without deferring too, whenever many browsers joined, and found that deferring costs 13 to 16% more on one busy core.
 
 ## Waits
 

@@ -1,4 +1,4 @@
-"""What happens to a node's files. docs/storage.md has their layout."""
+"""What happens to a node's files. crates/forest/README.md has their layout."""
 
 import os
 import random

@@ -23,7 +23,7 @@ def varint(data, at):
 
 
 def listen(rig, node, heads):
-    """Notes the epoch of each `Beat` (docs/feed.md)."""
+    """Notes the epoch of each `Beat` (crates/feed/README.md)."""
 
     def frame(kind, payload):
         return (1 + len(payload)).to_bytes(4, "little") + bytes([kind]) + payload
