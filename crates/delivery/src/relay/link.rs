@@ -6,8 +6,8 @@ use tickproof_core::Nanos;
 
 use super::marks::{Awaited, Carrier, Mark};
 use super::tuning::{
-    BUSY_WAIT, CONGESTED, ECHO_MEMORY, FEW, FULL_AFTER, FULL_LOAD, LOST_PER_CONFIRMED, MARKS_PER_SECOND,
-    SETTLING, TICK,
+    BUSY_WAIT, CONGESTED, DOUBTED_MARKS, ECHO_MEMORY, FEW, FULL_AFTER, FULL_LOAD, LOST_PER_CONFIRMED,
+    MARKS_PER_SECOND, SETTLING, TICK,
 };
 use super::{Relay, Source};
 use crate::tuning::{LEASE, MARGIN};
@@ -118,8 +118,14 @@ impl<S: Source> Relay<S> {
         if mark.carrier != Carrier::Update {
             self.probes.take_in(mark.carrier, delay.min(self.epoch), now);
         } else if let Some(due_at) = mark.due_at.filter(|_| !mark.is_missing) {
-            while let Some(missing) = self.link.awaited.next_missing(due_at) {
+            // An early echo shows that its baseline was taken from a packet that TCP had sent again. That speaks against a few
+            // marks that are under way, and not against all.
+            let mut doubted = DOUBTED_MARKS;
+            while let Some(missing) =
+                self.link.awaited.next_missing(if doubted > 0 { due_at } else { due_at.min(now) })
+            {
                 self.judge_mark(missing, None, now);
+                doubted = doubted.saturating_sub(1);
             }
             self.judge_mark(mark, Some(delay), now);
         } else if delay < BUSY_WAIT {

@@ -10,7 +10,7 @@ use tickproof_protocol::{Allowance, MAX_DATAGRAM_BYTES, TokenBucket};
 use super::link::Link;
 use super::room::Room;
 use super::send::Budget;
-use super::tuning::{BUSY_WAIT, FEW, GROWTH, HEADROOM, SETTLING, TICK, TOLERANCE, USUAL_PACKETS};
+use super::tuning::{BUSY_WAIT, CONGESTED, FEW, GROWTH, HEADROOM, SETTLING, TICK, TOLERANCE, USUAL_PACKETS};
 use super::{Limits, LinkStats};
 use crate::tuning::{MARGIN, TRAIN_BYTES};
 
@@ -72,7 +72,9 @@ impl Pacer {
     fn tick(&mut self, grown: f64, link: &Link) {
         let kept = |seconds: Nanos| 1.0 - TICK as f64 / (seconds * SECOND) as f64;
         self.passed = (self.passed * kept(5)).max(self.sent * (1.0 - link.excess()));
-        self.needed = (self.needed * grown * kept(50)).max(self.live * (1.0 - link.loss));
+        // A queue that drops little may be others' traffic, which takes whatever is given up. So the need stands.
+        let fading = if link.is_congested() && link.loss < CONGESTED { 1.0 } else { kept(50) };
+        self.needed = (self.needed * grown * fading).max(self.live * (1.0 - link.loss));
         (self.sent, self.live) = (self.sent * kept(1), self.live * kept(1));
     }
 

@@ -75,6 +75,8 @@ pub const ECHO_MEMORY: Nanos = 2 * SECOND;
 pub const MARK_MEMORY: Nanos = 3 * ECHO_MEMORY;
 /// By how much another mark must overtake one that is missing: more than jitter does, and less than TCP's least timeout.
 pub const OVERTAKEN: Nanos = 150 * MS;
+/// How many marks an early echo can make missing before their time. With none, a policer on the path of streams goes unseen.
+pub const DOUBTED_MARKS: usize = 5;
 /// How many missing marks count as lost for each loss that is confirmed. A full link loses or delays most confirmations too.
 pub const LOST_PER_CONFIRMED: usize = 6;
 /// How many repairs in a row are marked while no echo comes. With no limit, a subscriber could have any number of marks.
