@@ -152,6 +152,8 @@ A decision that no longer stands at all is listed last, under "Designs since rep
 | [second-wave](second-wave.md) | Why relays slow down after a cut has ended |
 | [quicker-door](quicker-door.md) | Why a crowd that fits waited for seconds, and what admits it sooner |
 | [failover-tail](failover-tail.md) | What decides the slowest failovers, and a trial that was left out |
+| [slow-relays](slow-relays.md) | A relay says how unsteady it is, so that its subscribers leave it only for a better one |
+| [stream-failovers](stream-failovers.md) | Two failovers by stream, a fault that remains in the model of TCP, and a rate that gave way to downloads |
 | [probation](probation.md) | A new home is held to the old home's deadline |
 | [varied-workloads](varied-workloads.md) | Nine varied workloads, and an hour |
 | [large-results-far](large-results-far.md) | Why boards and first windows were late on a far path, and BBR for each burst |

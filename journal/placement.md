@@ -34,7 +34,7 @@ These are 1,200 subscribers on 12 relays at 50%, for five minutes after two of s
 The simulator never showed the needless moves of the real run, so it cannot show their end. Where paths have gaps, moves doubled, because each false alarm is now followed by a drift back.
 A simulated browser raced four times as often as one with a `wss://` address did, so that one gains a quarter as much.
 
-Races had one job that pings cannot do, which is to leave a home that is steadily 150 ms late. So one race remains. A pong must first claim a lead of 100 ms, and a verified result must bear that out.
+Races had one job that pings cannot do, which is to leave a home that is steadily 150 ms late. So one race remains. A pong must first claim a lead of 100 ms, and a verified result must bear that out. [slow-relays](slow-relays.md) has since replaced that race.
 
 ## What a stream's standby keeps
 

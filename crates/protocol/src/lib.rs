@@ -29,7 +29,7 @@ pub use extensions::{
 };
 pub use known_relays::KnownRelays;
 pub use relay_list::{RelayList, Sited};
-pub use reply::{Advice, MAX_REASON_BYTES, MAX_REPLY_BYTES, Pong, REFUSALS, Reply, ReplyExtensions};
+pub use reply::{Advice, MAX_REASON_BYTES, MAX_REPLY_BYTES, Millis, Pong, REFUSALS, Reply, ReplyExtensions};
 pub use request::{
     Entry, FeedPrefix, Holes, Intent, MAX_REQUEST_BYTES, Offer, Request, Want, WantExtensions,
 };

@@ -78,8 +78,24 @@ extensions! {
     /// can, by an extension or by its revision.
     #[derive(Clone, Debug, PartialEq, Eq)]
     pub struct ReplyExtensions in Plain {
+        /// How much later than its best the relay often is. It follows each update while that is more than jitter.
+        1 spread: Millis,
         /// The feed is closed, and the relay asks for a token.
         2 challenge: Challenge,
+    }
+}
+
+/// A span of time on the wire.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Millis(pub u32);
+
+impl Encoded for Millis {
+    fn encode(&self, out: &mut Vec<u8>) {
+        out.put_varint(self.0.into());
+    }
+
+    fn decode(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
+        reader.varint32().map(Self)
     }
 }
 
@@ -88,7 +104,7 @@ extensions! {
 pub struct Pong {
     /// The ping's, so that a relay cannot seem nearer by answering in advance.
     pub number: u16,
-    /// The epoch before which it has all, or 0 if it takes nobody.
+    /// The epoch before which it has served everybody, and usually would have by now, or 0 if it takes nobody.
     pub end: Epoch,
     /// The serial of its list of relays, or 0.
     pub list_serial: u64,
@@ -209,6 +225,7 @@ mod tests {
             Reply::Wait { millis: 4000 },
             Reply::Call,
             Reply::Extensions(ReplyExtensions::default()),
+            Reply::Extensions(ReplyExtensions { spread: Some(Millis(300)), challenge: None }),
             Reply::Pong(Pong { number: 700, end: Epoch(9), list_serial: 4, cookie: Some(Cookie([3; 12])) }),
         ];
         for reply in refusals.into_iter().chain(others) {

@@ -6,7 +6,7 @@ use clap::builder::RangedU64ValueParser;
 use clap::error::ErrorKind;
 use clap::{CommandFactory, Parser};
 use tickproof_sim::cases::targets::{self, Row};
-use tickproof_sim::cases::{Bottleneck, Setup, audience, overload, passing, scale, search};
+use tickproof_sim::cases::{Bottleneck, Setup, audience, overload, passing, scale, search, starved};
 use tickproof_sim::judge::{Figure, Score, quantile, seconds};
 use tickproof_sim::net::Paths;
 use tickproof_sim::{Transport, in_parallel, parse_seeds};
@@ -46,6 +46,9 @@ struct Args {
     /// Runs the troubles of a broker's audience on busy relays, in place of the usual rows
     #[arg(long, conflicts_with_all = ["others", "scale"])]
     audience: bool,
+    /// Runs crowds on machines whose hosts take their cores, in place of the usual rows
+    #[arg(long, conflicts_with_all = ["others", "scale", "audience"])]
+    starved: bool,
     /// Prints each run to the standard error
     #[arg(long)]
     verbose: bool,
@@ -133,6 +136,7 @@ fn main() {
         () if args.others => others(),
         () if args.scale => scale::rows(),
         () if args.audience => audience::rows(),
+        () if args.starved => starved::rows(),
         () => targets::rows(),
     };
     if let Some(part) = args.rows.iter().find(|part| !rows.iter().any(|row| row.name.contains(*part))) {

@@ -360,6 +360,14 @@ impl User {
         })
     }
 
+    /// Why it made each of those.
+    pub fn reasons_to_switch(&self) -> Vec<Box<str>> {
+        self.picked(|event| match event {
+            Event::Switched { reason, .. } => Some(reason.as_str().into()),
+            _ => None,
+        })
+    }
+
     /// The queries that have ended, each with the reason.
     pub fn endings(&self) -> Vec<(u32, String)> {
         self.picked(|event| match event {

@@ -128,7 +128,7 @@ fn too_old() -> Reply<'static> {
 }
 
 fn challenge(cookie: Cookie, has_dropped: bool) -> Reply<'static> {
-    Reply::Extensions(ReplyExtensions { challenge: Some(Challenge { cookie, has_dropped }) })
+    Reply::Extensions(ReplyExtensions { challenge: Some(Challenge { cookie, has_dropped }), spread: None })
 }
 
 impl<S: Source> Relay<S> {

@@ -121,9 +121,10 @@ impl<S: Source> Relay<S> {
         }
     }
 
-    /// A subscriber whose home is behind gains nothing by coming to a relay that is too.
+    /// A subscriber whose home is behind, or often late, gains nothing by coming to a relay that is too.
     fn pong(&self, number: u16, now: Nanos) -> Pong {
-        let end = if self.drain.is_some() { Epoch(0) } else { self.queues.served_end(now) };
+        let end = self.queues.served_end(now).min(self.punctuality.usual_end(self.epoch, now));
+        let end = if self.drain.is_some() { Epoch(0) } else { end };
         Pong { number, end, list_serial: self.source.relays().map_or(0, |list| list.serial), cookie: None }
     }
 }

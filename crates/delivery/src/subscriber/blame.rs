@@ -94,7 +94,7 @@ impl Subscriber {
         contact.faults.suspicion = (!contact.link.has_spoken()).then(|| rejection.into());
         if contact.role == Role::Home {
             self.update_home(now);
-            self.plan_placement(now);
+            self.plan_placement(false, now);
         } else if !contact.link.has_stream() {
             self.ask_by_stream(index, now);
         }

@@ -3,14 +3,14 @@
 use std::sync::Arc;
 
 use rand::Rng;
-use tickproof_core::{Epoch, Nanos, SECOND};
-use tickproof_protocol::{Backoff, Pong, Request};
+use tickproof_core::{Epoch, MS, Nanos, SECOND};
+use tickproof_protocol::{Backoff, Millis, Pong, Request};
 
 use super::Subscriber;
 use super::placement::SLOW;
 use super::state::{AtHome, Role, Tracked, Turn};
 use super::transport::Transport;
-use crate::tuning::{OPENING, RENEWAL};
+use crate::tuning::{BEHIND, RENEWAL};
 
 /// How soon a relay may be pinged again, and how many pings in a row the standby may miss.
 const PING_AGAIN: Nanos = 2 * SECOND;
@@ -60,7 +60,15 @@ impl Subscriber {
         }
     }
 
+    /// It first waits until the pong would come [`SLOW`] before home's update, which shows a slow home best.
     pub(super) fn ping_standby(&mut self, standby: usize, now: Nanos) {
+        self.placement.is_aimed ^= true;
+        if self.placement.is_aimed {
+            let (clock, round_trip) = (self.verifier.clock(), self.contacts[standby].link.round_trip());
+            let lead = self.home.deadline.lead(clock, Epoch(0), now + round_trip).unwrap_or(0);
+            self.placement.ping_at = now + (lead - SLOW).rem_euclid(clock.span(1));
+            return;
+        }
         self.contacts[standby].pings.misses += 1;
         self.placement.ping_at = now + PING_AGAIN;
         if self.contacts[standby].pings.misses > MAX_MISSES {
@@ -100,27 +108,46 @@ impl Subscriber {
 
         let clock = self.verifier.clock();
         let lead = self.home.deadline.lead(clock, pong.end, now).unwrap_or(0);
-        let is_ready = pong.end > Epoch(0) && -lead < clock.span(1) + SLOW + (now - sent_at);
+        let is_ready = pong.end > Epoch(0) && -lead < clock.span(1) + 2 * SLOW + (now - sent_at);
         // A queue at home passes, so the standby must be ahead twice.
-        let was_ahead = std::mem::replace(&mut self.contacts[index].pings.lead, lead) > SLOW / 2;
-        let is_soon = |due: Epoch| clock.earliest_end(due, now).is_some_and(|end| end < now + OPENING / 2);
-        let contest =
-            self.queries.iter().filter(|query| query.due.is_some_and(is_soon)).min_by_key(|query| query.due);
+        let [is_ahead, was_ahead] =
+            [lead, std::mem::replace(&mut self.contacts[index].pings.lead, lead)].map(is_ahead);
         if self.relays.serial().is_some_and(|serial| serial < pong.list_serial) {
             self.enlist(index, Role::Rival, now);
-        } else if lead > SLOW
-            && (was_ahead || role == Role::Scout)
-            && self.may_choose(now)
-            && let Some(query) = contest
-        {
-            self.contacts[index].asked = vec![query.id];
-            self.enlist(index, Role::Rival, now);
+        } else if is_ahead && (was_ahead || role == Role::Scout) && self.may_choose(now) {
+            self.enlist(index, Role::Successor, now);
         } else if role == Role::Scout && is_ready {
             self.place_scout(index, now);
         } else if role == Role::Scout {
             self.dismiss(index, now);
         } else if is_ready {
-            self.plan_ping(index, if lead > SLOW / 2 && !was_ahead { RENEWAL / 2 } else { RENEWAL }, now);
+            self.plan_ping(index, if is_ahead != was_ahead { PING_AGAIN } else { RENEWAL }, now);
+        }
+    }
+
+    /// Takes in how much later than its best a relay often is. If home's has grown, the standby may now be quicker.
+    pub(super) fn read_spread(&mut self, index: usize, Millis(millis): Millis, now: Nanos) {
+        if self.contacts[index].role == Role::Home {
+            self.home.deadline.spread = (Nanos::from(millis) * MS).min(BEHIND);
+            if self.home.deadline.spread > self.placement.spread + SLOW / 2 {
+                let soon = now + self.random.random_range(0..2 * PING_AGAIN);
+                (self.placement.ping_at, self.placement.spread) =
+                    (self.placement.ping_at.min(soon), self.home.deadline.spread);
+            }
+        }
+    }
+
+    /// Moves to a successor that its pongs have chosen, if the `epoch` that has answered its nonce bears them out. That must come
+    /// well before home's would, or not well after it if the relay has not claimed to be quicker.
+    pub(super) fn judge_chosen(&mut self, index: usize, epoch: Epoch, now: Nanos) {
+        let lead = self.home.deadline.lead(self.verifier.clock(), epoch.next(), now).unwrap_or(0);
+        match (is_ahead(self.contacts[index].pings.lead), self.home()) {
+            (true, Some(home)) if lead > SLOW / 2 => {
+                self.relays.note_failure(self.contacts[home].relay(), true, self.random.random(), now);
+                self.move_to(index, "another relay is quicker", now)
+            }
+            (false, _) if lead > -SLOW => self.move_to(index, self.reason_to_succeed(), now),
+            _ => self.dismiss(index, now),
         }
     }
 
@@ -134,7 +161,7 @@ impl Subscriber {
 
     /// Moves to the first choice, if its last pong has shown it to be about as quick as home.
     pub(super) fn drift_to(&mut self, index: usize, now: Nanos) {
-        if -self.contacts[index].pings.lead < self.verifier.clock().span(1) + SLOW / 4 {
+        if -self.contacts[index].pings.lead < self.verifier.clock().span(1) + SLOW / 2 {
             self.enlist(index, Role::Successor, now);
         } else {
             self.dismiss(index, now);
@@ -161,12 +188,13 @@ impl Subscriber {
         self.plan_ping(index, RENEWAL, now);
     }
 
-    /// Times the next pong to come a little more than [`SLOW`] before home's updates do, where it shows a slow home best.
     fn plan_ping(&mut self, standby: usize, pause: Nanos, now: Nanos) {
-        let at = now + self.pause(Backoff::steady(pause), 0);
-        let (clock, contact) = (self.verifier.clock(), &mut self.contacts[standby]);
-        let lead = self.home.deadline.lead(clock, Epoch(0), at + contact.link.round_trip()).unwrap_or(0);
-        (self.placement.ping_at, contact.pings.misses) =
-            (at + (lead - SLOW * 11 / 10).rem_euclid(clock.span(1)), 0);
+        self.placement.ping_at = now + self.pause(Backoff::steady(pause), 0);
+        (self.placement.spread, self.contacts[standby].pings.misses) = (self.home.deadline.spread, 0);
     }
+}
+
+/// Whether a pong with this lead claims that home is slow. It may come a little later than it was aimed to.
+fn is_ahead(lead: Nanos) -> bool {
+    lead > SLOW * 2 / 3
 }

@@ -8,12 +8,12 @@ use tickproof_protocol::Backoff;
 
 use super::Subscriber;
 use super::options::Choice;
-use super::state::{REST, Role};
+use super::state::{Contact, REST, Role};
 use super::transport::Transport;
 use crate::tuning::{PATIENT, PREFERRED};
 
-/// Home is slow if another relay's updates come this much sooner. A place in a busy relay's queue explains less.
-pub(super) const SLOW: Nanos = 100 * MS;
+/// Home is slow if another relay's updates come this much sooner. Jitter explains less.
+pub(super) const SLOW: Nanos = 60 * MS;
 /// Between looks for a better relay. A crowd takes about this long to drift to one.
 const LOOK_EVERY: Nanos = 40 * SECOND;
 /// A look that may not be worth a packet is taken once in this many, and so is one that may not be worth a connection.
@@ -37,7 +37,7 @@ enum Wish {
 
 impl Subscriber {
     /// Call after a move. Tries of a successor go on backing off unless the last home was kept for long.
-    pub(super) fn plan_placement(&mut self, now: Nanos) {
+    pub(super) fn plan_placement(&mut self, was_sent_away: bool, now: Nanos) {
         if self.placement.has_settled(now) {
             self.placement.tries = 0;
         }
@@ -54,7 +54,11 @@ impl Subscriber {
             _ => 2 * FIRST_STANDBY..REST.first * 3 / 2,
         };
         self.placement.seek_at = now + self.random.random_range(seek);
-        self.placement.look_at = now + self.random.random_range(LOOK_EVERY / 2..LOOK_EVERY * 3 / 2);
+        // A relay that has drained is most likely back by the end of its rest, and empty while the others are too full.
+        let look =
+            if was_sent_away { REST.first * 5 / 4..LOOK_EVERY } else { LOOK_EVERY / 2..LOOK_EVERY * 3 / 2 };
+        self.placement.look_at = now + self.random.random_range(look);
+        self.placement.wary_until = if was_sent_away { now } else { self.placement.wary_until };
     }
 
     /// Does the first thing that is due.
@@ -78,9 +82,15 @@ impl Subscriber {
     }
 
     /// Whether the next look or the search for a standby waits. If home is busy then so are the others, most likely. Only a
-    /// standby is worth their time then, and not while a crowd that has just moved catches up.
+    /// standby or a return to the first choice is worth their time then, and not while a crowd that has just moved catches up.
     fn spares_relays(&self, now: Nanos) -> bool {
-        self.home.deadline.is_full && (now < self.placement.seek_at || !self.placement.has_settled(now))
+        let is_placed =
+            |home: &Contact| self.relays.first_choice(home.relay(), now).is_none_or(|it| it == home.relay());
+        let only_looks = || {
+            now < self.placement.seek_at
+                && (!self.may_drift(now) || self.contacts.home().is_some_and(is_placed))
+        };
+        self.home.deadline.is_full && (!self.placement.has_settled(now) || only_looks())
     }
 
     /// Call before a contact is dismissed. Unless it was [released](Self::release), it has failed at what it was asked.

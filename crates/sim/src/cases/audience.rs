@@ -36,6 +36,8 @@ const REGION_RELAYS: usize = 2;
 const TURN_MS: u64 = 10;
 /// The longest that a relay drains for.
 const DRAIN_S: u64 = 10;
+/// How long after the last restart the crowd should be evenly spread again.
+const RETURN_MS: u64 = 40_000;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Screen {
@@ -266,4 +268,13 @@ pub fn restart_in_turn(crowd: &mut Crowd, score: &mut Score) {
     let stale = results.filter(|taken| !taken.fresh && span.contains(&end_of(taken.epoch())));
     score.none("stale results", stale.count());
     score.report("share late", Waits::of(world, span, stayers(world)).late());
+    crowd.run(RETURN_MS);
+    score.at_most("fullest relay, in its shares", fullest(&crowd.world), 1.3);
+}
+
+/// The most leases that any relay has for the size of its processor, against the average.
+fn fullest(world: &World) -> f64 {
+    let sizes = || world.relays.iter().map(|relay| (relay.stats().leases as f64, relay.processor.cores));
+    let (leases, cores) = sizes().fold((0.0, 0.0), |sum, size| (sum.0 + size.0, sum.1 + size.1));
+    sizes().map(|size| size.0 / size.1).fold(0.0, f64::max) / (leases / cores)
 }

@@ -8,6 +8,7 @@ pub mod scale;
 pub mod search;
 mod setup;
 pub mod shaky;
+pub mod starved;
 pub mod targets;
 
 pub use crowd::{Crowd, Usage};

@@ -1,6 +1,6 @@
 //! Crowds on narrow links that miss their limits, most of them only with quotes. Each test says what should hold, and is expected to fail.
 
-use tickproof_sim::Transport::{Datagram, Stream};
+use tickproof_sim::Transport::Stream;
 use tickproof_sim::cases::Bottleneck::*;
 use tickproof_sim::cases::passing::{Ways, cut};
 use tickproof_sim::cases::{Crowd, Setup};
@@ -8,7 +8,6 @@ use tickproof_sim::in_parallel;
 use tickproof_sim::judge::Score;
 use tickproof_sim::net::Paths::Mixed;
 
-use crate::runs::QUOTED_BYTES;
 use crate::{overload, passing, tipping};
 
 /// On each of so many seeds. A figure over its ceiling is no expected failure.
@@ -39,32 +38,6 @@ fn a_long_cut_passes_on_a_link_that_quotes_half_fill() {
 fn those_who_rush_a_link_for_quotes_are_on_time() {
     let setup = Setup { transport: Stream, bottleneck: SharedBytes, ..overload::NEARLY_EMPTY };
     keep_to_limits(setup, 2, &[("share late", 0.25), ("share of capacity not held", 0.5)], overload::rush);
-}
-
-fn keep_to_limits_beside_downloads(transport: tickproof_sim::Transport) {
-    let setup = Setup {
-        paths: Mixed,
-        transport,
-        bottleneck: Bytes,
-        relays: 3,
-        load: 0.5 * QUOTED_BYTES,
-        ..Setup::USUAL
-    };
-    keep_to_limits(setup, 5, &[("wait p99", 2.5)], passing::downloads);
-}
-
-#[test]
-#[ignore = "sweep"]
-#[should_panic = "a limit is missed"]
-fn quotes_by_datagram_wait_at_most_a_second_beside_downloads() {
-    keep_to_limits_beside_downloads(Datagram);
-}
-
-#[test]
-#[ignore = "sweep"]
-#[should_panic = "a limit is missed"]
-fn so_do_quotes_by_stream() {
-    keep_to_limits_beside_downloads(Stream);
 }
 
 fn keep_to_limits_at_twice_the_capacity(
@@ -114,7 +87,7 @@ fn browsers_behind_a_deep_queue_get_clear_of_a_halt() {
     });
 }
 
-/// On the last seed a standby says to wait, and the next connection is opened just too late.
+/// One whose standby is the other lost relay has no time for a lost packet.
 #[test]
 #[ignore = "sweep"]
 #[should_panic = "a limit is missed"]
@@ -128,7 +101,7 @@ fn no_far_stream_turns_stale_when_two_relays_are_lost_at_the_peak() {
     );
 }
 
-/// On one seed, some who have moved still lack a result a second after the span that is judged.
+/// The queue drops the newest leases' results every second, and the model of TCP then doubles its timeout with each.
 #[test]
 #[ignore = "sweep"]
 #[should_panic = "a limit is missed"]

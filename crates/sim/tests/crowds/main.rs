@@ -14,6 +14,7 @@ mod room;
 mod runs;
 mod search;
 mod shaky;
+mod starved;
 mod tipping;
 
 #[global_allocator]

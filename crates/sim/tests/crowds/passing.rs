@@ -279,18 +279,13 @@ fn paths_drop_large_packets_in_silence() {
     );
 }
 
-pub fn downloads(crowd: &mut Crowd, score: &mut Score) {
-    score.within("wait p99", quantile(&passing::downloads(crowd, 4).all, 0.99), 1000);
-}
-
 /// They keep the queue of 300 ms nearly full, which makes results late. None may turn stale for it.
 #[test]
 #[ignore = "sweep"]
 fn downloads_share_the_relays_links() {
-    let mut runs = on_links_for_the_directory(&each(Setup { relays: 3, ..USUAL }, [Bytes; 4]));
-    // With quotes, the mixed network is among the known issues.
-    runs.retain(|run| run.paths == Far || !run.has_quotes);
-    judge(&runs, downloads);
+    judge(&on_links_for_the_directory(&each(Setup { relays: 3, ..USUAL }, [Bytes; 4])), |crowd, score| {
+        score.within("wait p99", quantile(&passing::downloads(crowd, 4).all, 0.99), 1000);
+    });
 }
 
 fn overheard_runs() -> [Setup; 2] {

@@ -96,6 +96,7 @@ impl<S: Source> Relay<S> {
                 let is_paused = self.leases[due.slot as usize].is_paused();
                 self.gather_notices(due.slot, now);
                 let slow_queries = if is_paused || self.lingers(due, now) { 0 } else { self.prove(due, now) };
+                self.tell_spread(due.slot);
                 self.source.amend(&mut self.frames);
                 Cost { slow_queries, ..self.send(due, wire, now) }
             }

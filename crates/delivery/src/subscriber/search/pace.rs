@@ -144,10 +144,7 @@ impl Search {
             _ => STEP * 5 / 2,
         };
         // In a failover, a relay must not cost more time by saying "wait" than by silence.
-        let is_quick = no == No::Full
-            && self.is_failing_over(scene)
-            && transport == Transport::Datagrams
-            && !contact.link.has_stream();
+        let is_quick = no == No::Full && self.is_failing_over(scene) && transport == Transport::Datagrams;
         let latest = if is_quick { self.not_before } else { NEVER };
         self.not_before = latest.min(self.stepped_at.unwrap_or(scene.now) + rest);
     }
@@ -287,9 +284,14 @@ impl Search {
             NEVER
         } else if scene.home.deadline.lags() && self.steps > FIRST_STEPS {
             scene.home.updated_at.map_or(-NEVER, |at| at + LONGEST_WAIT)
-        } else if survey.is_urgent && !survey.is_declined && is_home_troubled(scene) && self.would_dial(scene)
+        } else if self.stream_steps > 0
+            && survey.is_urgent
+            && !survey.is_declined
+            && is_home_troubled(scene)
+            && self.would_dial(scene)
         {
-            // Its stream has most likely stalled behind a queue, which a crowd's connections would keep full.
+            // Its stream has most likely stalled behind a queue, which a crowd's connections would keep full. One is
+            // opened all the same, since a subscriber with no standby has no other way to tell.
             survey.limit_at + LONGEST_WAIT
         } else if !survey.is_urgent && !is_joiner && scene.contacts.home().is_some() {
             scene.queries.iter().map(Tracked::piece_comes_until).max().unwrap_or(-NEVER)

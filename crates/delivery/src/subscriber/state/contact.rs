@@ -16,10 +16,10 @@ pub enum Role {
     Home,
     /// It was asked for what is overdue, and becomes home by delivering that.
     Candidate,
-    /// It has claimed to be far ahead of home, and becomes home by delivering the next result that much sooner. Or it has
-    /// claimed a newer list, and is asked for no query.
+    /// It has claimed a newer list, and is asked for no query.
     Rival,
-    /// It would be better than home, and becomes home by answering a nonce promptly.
+    /// It would be better than home, and becomes home by answering a nonce promptly. If it has claimed to be quicker, the
+    /// answer must bear that out.
     Successor,
     /// It was home, and finishes the first windows that it was sending.
     Carrier,

@@ -16,6 +16,8 @@ pub struct Deadline {
     newest: Option<Nanos>,
     /// The least recent lateness, which rises by a quarter of the way to each later result's.
     pub least: Option<Nanos>,
+    /// How much later than that home says that it often is. It can only lose its subscriber by that.
+    pub spread: Nanos,
     /// Whether home says that it is full, or that it lacks an epoch, and so is late without having lost anything.
     pub is_full: bool,
     pub lacks_epoch: bool,
@@ -194,9 +196,9 @@ impl Deadline {
                 .is_none_or(|since| now - since <= if self.is_full { PEAK_MEMORY } else { LONGEST_WAIT })
     }
 
-    /// How much sooner `at` is than home's updates reach `to`, at their best.
+    /// How much sooner `at` is than home's updates can be counted on to reach `to`.
     pub fn lead(&self, clock: &Clock, to: Epoch, at: Nanos) -> Option<Nanos> {
-        Some(self.least? + clock.span(to.0) - clock.span(1) - at)
+        Some(self.least? + self.spread + clock.span(to.0) - clock.span(1) - at)
     }
 }
 

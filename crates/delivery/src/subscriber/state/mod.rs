@@ -11,7 +11,7 @@ mod relays;
 mod scene;
 
 pub use contact::{BadTrain, Contact, Contacts, Offered, Role, Ticket};
-pub use deadline::{Deadline, Probation, Timetable};
+pub use deadline::{Probation, Timetable};
 pub use home::Home;
 pub use nonces::Nonces;
 pub use placement::Placement;

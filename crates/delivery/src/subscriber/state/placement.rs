@@ -20,6 +20,9 @@ pub struct Placement {
     /// When to ping the standby, and from when home may be nudged.
     pub ping_at: Nanos,
     pub nudge_at: Nanos,
+    /// Whether that ping has been given its place within an epoch, and home's spread when the standby was last compared.
+    pub is_aimed: bool,
+    pub spread: Nanos,
 }
 
 impl Placement {
