@@ -74,3 +74,14 @@ Those relays say only now and then that they are busy, and no earlier fault has 
 
 At first a halt of the feed raised every relay's spread too. The word after each update and the pings that it caused made a crowd on narrow links take 0.2 s longer to recover, which failed a test. Over eight epochs that come together now count for nothing.
 That test's mean is now about 2.5 s on 24 seeds, against 2.38 before.
+
+## On separate machines
+
+An earlier form of these rules ran once with 300,000 subscribers of `crowd.toml`, on relays whose machines were full after each fault. **The run failed, and did worse than a tenth of it had without them.**
+There were 0.68 moves to a quicker relay for each subscriber in ten minutes, against 0.03, and restarts left the relays more even. The relays' own feeds fell seconds behind there, which they had not in the tenth, so the two runs do not compare.
+Whether those moves fed the overload is open. The simulator shows no such effect on three seeds of browsers, but it has no tunnel and its feed has no network.
+
+| Scene | Before, s | With the rules |
+|---|---|---|
+| A cut of 5 s at 70%: until on time | 4.2; 4.5; 4.4 | 4.1; 4.3; 4.4 |
+| A region is lost at 65%: the longest wait's p99 | 2.59; 1.74; 1.92 | 2.73; 1.74; 1.90 |
