@@ -106,3 +106,19 @@ fn a_slow_writer_needs_timestamps_to_learn_a_round_trip_that_has_outgrown_its_ti
         assert!(expected.contains(&packets), "{packets} packets for 15 writes");
     }
 }
+
+/// A real Linux took 207 to 216 ms for each of five.
+#[test]
+fn a_slow_writer_that_loses_each_segment_once_waits_no_longer_for_the_last() {
+    let mut net = Net::new(Paths::Near, 1, 0);
+    let user = net.add_access();
+    let id = net.connect(user, 0);
+    run(&mut net, ms(1000));
+    for _ in 0..5 {
+        net.accesses[user].cut_down = true;
+        net.write(id, End::Relay, &[0; 200]);
+        net.accesses[user].cut_down = false;
+        run(&mut net, ms(220));
+        assert_eq!(net.read(id, End::User, usize::MAX).len(), 200);
+    }
+}

@@ -24,6 +24,7 @@ const C: f64 = 0.4;
 #[derive(Clone, Copy)]
 pub(super) struct Data {
     index: u64,
+    sent_at: Duration,
     pub bytes: usize,
     /// The last that the sender can send for now, which is acknowledged at once.
     pub push: bool,
@@ -33,6 +34,8 @@ pub(super) struct Data {
 #[derive(Clone, Copy)]
 pub(super) struct Ack {
     at: Duration,
+    /// When the last packet to come had left, which its timestamp says.
+    echo: Duration,
     /// The offset up to which the receiver has room.
     limit: u64,
 }
@@ -66,6 +69,7 @@ pub(super) struct Flow {
     segments: VecDeque<Segment>,
     first: u64,
     expected: u64,
+    echo: Duration,
     in_flight: usize,
     lost: usize,
     window: f64,
@@ -103,6 +107,7 @@ impl Flow {
             segments: VecDeque::new(),
             first: 0,
             expected: 0,
+            echo: Duration::ZERO,
             in_flight: 0,
             lost: 0,
             window: FIRST_WINDOW,
@@ -193,6 +198,7 @@ impl Flow {
         self.in_flight += 1;
         Data {
             index: self.first + place as u64,
+            sent_at: now,
             bytes: self.segments[place].bytes as usize,
             push: !self.may_send(),
         }
@@ -201,6 +207,7 @@ impl Flow {
     /// Every second packet of a steady run goes unacknowledged.
     pub fn receive(&mut self, data: Data, now: Duration) -> Option<Ack> {
         let in_order = data.index == self.expected;
+        self.echo = data.sent_at;
         if let Some(place) = data.index.checked_sub(self.first) {
             self.segments[place as usize].received_at.get_or_insert(now);
         }
@@ -215,7 +222,7 @@ impl Flow {
 
     fn ack(&mut self, now: Duration) -> Ack {
         self.advertised = self.read + RECEIVE_BUFFER_BYTES;
-        Ack { at: now, limit: self.advertised }
+        Ack { at: now, echo: self.echo, limit: self.advertised }
     }
 
     pub fn acknowledged(&mut self, ack: Ack, now: Duration) {
@@ -242,7 +249,10 @@ impl Flow {
             self.variation = (self.variation * 3 + self.round_trip.abs_diff(now - newest)) / 4;
             self.round_trip = (self.round_trip * 7 + (now - newest)) / 8;
         }
-        if !resent || (!self.has_timestamps && self.doublings == 1) {
+        // A timestamp shows that a lone segment's copy has come and its first has not, so the timeout was long enough.
+        let was_lost =
+            self.has_timestamps && ack.echo == newest && self.segments.len() == 1 && self.unsent() == 0;
+        if !resent || was_lost || (!self.has_timestamps && self.doublings == 1) {
             self.doublings = 0;
         }
         // An answer to a packet that was never sent again shows that a timeout was needless (RFC 5682).
