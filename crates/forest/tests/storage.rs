@@ -462,6 +462,48 @@ fn with_milestones_a_damaged_checkpoint_costs_no_page() {
     assert_eq!(forest.view().end(), Epoch(1040 * PAGE_EPOCHS));
 }
 
+/// A copy of a forest's folder once its pages are synced. A flush would store the checkpoint too.
+fn after_a_kill(forest: &Forest, dir: &TempDir) -> TempDir {
+    forest.flusher().sync_until(forest.view().end());
+    let left = TempDir::new().unwrap();
+    for entry in fs::read_dir(dir).unwrap().map(Result::unwrap) {
+        fs::copy(entry.path(), left.path().join(entry.file_name())).unwrap();
+    }
+    left
+}
+
+#[test]
+fn a_busy_market_stores_every_third_checkpoint_unless_the_trades_since_could_expire() {
+    let feed = origin().feed;
+    // The pages that are kept, and those from one stored checkpoint to the next.
+    for (kept, spacing) in [(1, 1), (3, 2), (5, 3), (1000, 3)] {
+        let retention = Retention { trades_epochs: kept * PAGE_EPOCHS, pages_epochs: kept * PAGE_EPOCHS };
+        let (dir, signer) = (TempDir::new().unwrap(), signer(&feed));
+        let mut forest = Forest::create(&dir, feed, retention).unwrap();
+        for pages in 1..=7 {
+            // The first page lists twice as many symbols as trade in the others.
+            let (first, symbols) = if pages == 1 { (1, 3000) } else { (1500 * pages + 1, 1500) };
+            let (epoch, mut batch) = (forest.view().end(), Batch::new(Seq(first)));
+            for symbol in (0..symbols).map(|number| format!("S{number}")) {
+                let (price, qty) = (Price(pages as i64), Qty(1));
+                let trade = Submission { symbol: &symbol, price, qty, side: Side::Buy, reference: "" };
+                batch.push(feed.start_ns(epoch), &trade);
+            }
+            forest.extend(batch.index(&feed, epoch), Vec::new(), &signer).unwrap();
+            while forest.view().end().0 < pages * PAGE_EPOCHS {
+                forest.extend(Body::default(), Vec::new(), &signer).unwrap();
+            }
+            let left = after_a_kill(&forest, &dir);
+            let restarted = Forest::open(&left, feed, retention).unwrap();
+            let stored = restarted.as_ref().map_or(0, |it| it.view().end().0 / PAGE_EPOCHS);
+            assert_eq!(stored, pages - pages % spacing, "{kept} pages are kept");
+            let mut restarted = restarted.unwrap_or_else(|| Forest::create(&left, feed, retention).unwrap());
+            restarted.replay(Default::default()).unwrap();
+            assert_eq!(restarted.view().head(), forest.view().head());
+        }
+    }
+}
+
 /// Its checkpoint is so large that it is worth storing only every 15 pages.
 #[test]
 fn a_killed_node_of_a_wide_and_quiet_market_replays_to_its_end_whatever_has_expired() {
@@ -480,12 +522,7 @@ fn a_killed_node_of_a_wide_and_quiet_market_replays_to_its_end_whatever_has_expi
         while forest.view().end().0 < pages * PAGE_EPOCHS {
             forest.extend(Body::default(), Vec::new(), &signer).unwrap();
         }
-        // A flush would store the checkpoint.
-        forest.flusher().sync_until(forest.view().end());
-        let left = TempDir::new().unwrap();
-        for entry in fs::read_dir(&dir).unwrap().map(Result::unwrap) {
-            fs::copy(entry.path(), left.path().join(entry.file_name())).unwrap();
-        }
+        let left = after_a_kill(&forest, &dir);
         let mut restarted = Forest::open(&left, feed, retention).unwrap().unwrap();
         restarted.replay(Default::default()).unwrap();
         assert_eq!(restarted.view().end(), forest.view().end());

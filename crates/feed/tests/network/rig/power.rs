@@ -77,6 +77,10 @@ impl Disk for Synced {
     }
 
     fn sync_folder(&self, path: &Path) -> io::Result<()> {
+        // A node also syncs the folder above its own, whose other files are anybody's.
+        if path.canonicalize()? == std::env::temp_dir().canonicalize()? {
+            return Ok(());
+        }
         let mut state = self.state.lock();
         state.inodes.clear();
         for entry in fs::read_dir(path)?.flatten() {
