@@ -60,6 +60,7 @@ A decision that no longer stands at all is listed last, under "Designs since rep
 | [only-witnesses-count](only-witnesses-count.md) | The log names the witnesses, and most of them acknowledge |
 | [restarting-without-a-person](restarting-without-a-person.md) | A majority and every witness let a member start from cold |
 | [archive](archive.md) | What makes a relay the archive, and a week of history |
+| [deploying](deploying.md) | CI follows the page on deploying as printed |
 | [own-keys](own-keys.md) | New keys are kept from replaced members |
 | [narrow-leader](narrow-leader.md) | The lead moves to a line that proves wider |
 | [amending-at-the-exchange](amending-at-the-exchange.md) | How a repeated amendment is recognised, and busts under load |
