@@ -21,7 +21,7 @@ A bundle is given from a later view only if that view remembers its head, and ha
 In one profile of each build on `heavy.toml`, the threads that prove jobs took 0.64 core for 1,500 subscribers before, and 0.06 for 2,000 after. The whole relay took 0.79 and 0.42.
 At its full size, in one run of 2b264ea7, the workload took 1.93 cores. That build also shares [live updates](cohorts.md) and paces heavy jobs. **Its light groups were not held either,** with a wait p99 of 560 ms.
 The report named the swarm and the machine as limits, and the host withheld one to five cores, so it is not known whether the relay would hold them.
-Each subscriber still gets its own copy of the bytes. [Heavy jobs are paced](../docs/overload.md) by the memory that waits unsent, so one buffer for all would save only copies, which I put at 0.06 core for 120 boards.
+Each subscriber still gets its own copy of the bytes. [Heavy jobs are paced](../docs/delivery.md#a-relay-under-load) by the memory that waits unsent, so one buffer for all would save only copies, which I put at 0.06 core for 120 boards.
 
 **These subscribers cannot be held.** 120 boards are 700 MB at one instant, which takes 22 Gbit/s within 250 ms, and each takes 50 to 160 ms to verify.
 Reading a page's epochs on one side of an edge, and taking the other side as the page's sum less those, would at best halve that. It needs a new rule in the verifier, and was not built.

@@ -3,7 +3,7 @@
 **Problem.** A subscriber shuffled the list, and raced another relay every 40 s. A large run showed 156,806 needless moves in five minutes, and each of a browser's races cost a TLS handshake.
 Races hardly found near relays, either. A failover started from nothing, so a region's loss took 8.6 s to clear.
 
-[The manual](../docs/placement.md) has the rules. Figures are simulated unless they say otherwise, and a longest wait is the p99 of the worst seed.
+[The manual](../docs/delivery.md#how-a-subscriber-chooses) has the rules. Figures are simulated unless they say otherwise, and a longest wait is the p99 of the worst seed.
 The subscriber's budget and the relay's policy were replaced meanwhile, so compare only figures that stand together.
 
 ## Sites on the list

@@ -2,7 +2,7 @@
 
 **Problem.** Relays of 0.3.0 tipped over at 80% use, refused a third of a crowd that fitted, and left the displaced in silence. [The marks](delivery-targets.md) have the figures.
 The subscriber's budget for retries ended most of the tipping by itself. With it and the old relay, a simulated opening bell still refused 1,097 of 2,000, and about 400 of the displaced were never told.
-[The manual](../docs/overload.md) has the new rules.
+[The manual](../docs/delivery.md#a-relay-under-load) has the new rules.
 
 ## What each rule gains
 

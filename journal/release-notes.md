@@ -167,12 +167,12 @@ Nothing has to stop if you keep this order, and all stored data carries over. Ta
 
 - A query is served however many amendments its window holds or came later, and a `LIKE` past 4,096 symbols. Both need an upgraded subscriber.
 - A restarted relay still tells of an amendment whose page has expired. No upstream can get a relay rejected with a lost history's signatures, and no relay can tie a narrow `LIKE` to the whole board.
-- The list of relays takes `ws://` and `wss://` URLs, and has [regions, companies and weights](../docs/placement.md). `relays add` sets them, and its `--no-region` and `--no-company` clear the first two.
-- A subscriber settles at a near relay, and keeps a standby in another region and company. It pays for all its retries from [one budget](../docs/delivery.md), so that an outage does not multiply a crowd's requests. If a failover leads to a slow or lying relay, it [soon moves on](../docs/delivery.md#after-a-move).
-- [A busy relay](../docs/overload.md) queues new subscribers, merges two epochs into one update, says when its feed is late, and keeps heavy proofs out of the way of light ones. It does not count datagrams as lost while they wait on a busy subscriber's machine.
+- The list of relays takes `ws://` and `wss://` URLs, and has [regions, companies and weights](../docs/delivery.md#how-a-subscriber-chooses). `relays add` sets them, and its `--no-region` and `--no-company` clear the first two.
+- A subscriber settles at a near relay, and keeps a standby in another region and company. It pays for all its retries from [one budget](../docs/delivery.md), so that an outage does not multiply a crowd's requests. If a failover leads to a slow or lying relay, it [soon moves on](../crates/delivery/README.md#after-a-move).
+- [A busy relay](../docs/delivery.md#a-relay-under-load) queues new subscribers, merges two epochs into one update, says when its feed is late, and keeps heavy proofs out of the way of light ones. It does not count datagrams as lost while they wait on a busy subscriber's machine.
 - A relay core serves [1.3 to 1.4 times as many](audience-runs.md#the-release) of a broker's customers, and sends each 23% fewer bytes. A market of many symbols also costs less time and memory.
 - A board with a filter is [sent most of each step ahead](../crates/core/README.md#steps-that-are-sent-ahead), so its results come sooner in a large market.
-- [Large updates](../docs/delivery.md#large-updates) and first windows reach distant subscribers sooner. For that, [let relays use BBR](../docs/relay.md#distant-subscribers).
+- [Large updates](../crates/delivery/README.md#large-updates) and first windows reach distant subscribers sooner. For that, [let relays use BBR](../docs/relay.md#distant-subscribers).
 - On a market of many symbols, heads and results come much sooner at the end of a page and in a burst.
 - A relay sends up to 200,000 packets a second, and more only while updates wait, so that it does not overflow a virtual network card.
 - A relay keeps summaries for 28 hours, stays within its container's memory limit, watches its intermediate certificates' dates, and checks WebSocket's handshake by the standard.

@@ -1,7 +1,7 @@
 # A rate that cannot starve, and a door that follows the spare room
 
 **Problem.** On a starved machine, 129 and 209 of 2,000 browsers had no first result in time. The simulated opening bell took 16 s, and a relay without room left 38 to 234 of 1,800 untold.
-The relay's [measure of its link](relay-under-load.md) had about 25 named constants. [The manual](../docs/overload.md) has the rules that replaced it.
+The relay's [measure of its link](relay-under-load.md) had about 25 named constants. [The manual](../docs/delivery.md#a-relay-under-load) has the rules that replaced it.
 
 ## The cause
 
