@@ -52,6 +52,16 @@ With 600 browsers, in one run of each, the failover's p99 was 149 ms and 166 ms.
 
 The verifier grows by 6.7 kB gzipped, if `ed25519-dalek` is built without its tables. Signing would otherwise link one of 30 kB.
 
+## What a test on real processes found
+
+**Void credentials still got the feed from a witness.** A node learned that credentials were replaced only when it was shown the new ones. That was enough while credentials bought only a larger share. Listed relays seldom call a witness, so one that was told nothing took the old ones for ever: if they were replaced while the feed was open, or before it got its disk.
+Members already told each other. They now also put the times into the signed word that each of the operator's relays fetches every second. The signed list would have served too, but every subscriber downloads that, and each `relays issue` would have needed a majority.
+
+**A client with too many queries changed relay for ever.** Home refused one query, another relay took that one alone and became home, and then refused another. With six queries, `max_queries` of 5 and two relays, it moved 39 times in 25 s and got every result of all six. The simulator's test of the limit had one relay.
+No relay sees the whole count, and none is believed alone. So the client reads that one claim from its own token, and ends a refused query while it has more. An extension with the count in each Want would have let relays judge, for a change of the protocol.
+
+**`max_bytes_per_s` is multiplied in the same way.** With 2,000 bytes a second and two relays, a client moved 47 times in 54 s, took 4,200 bytes a second, and was never stale. A late relay cannot be believed about why it is late, so this stays, and the manual says so.
+
 ## What is left
 
 - A join takes one more round trip. So does a failover by stream to a relay that was not the standby.

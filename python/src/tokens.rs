@@ -49,7 +49,7 @@ pub fn tokens(
         _ => return Err(value_error("give token as a function, or both token and token_key as files")),
     };
     tokens.map(Some).map_err(|error| match error {
-        KeyError::Read(path, error) => file_error(path.display(), error),
+        KeyError::Read(error) => file_error("token_key", error),
         error => value_error(error),
     })
 }

@@ -228,7 +228,7 @@ pub(crate) async fn hear(socket: &mut Socket, request: &Request) -> Result<Reply
         | Request::Heads(_)
         | Request::Checkpoint
         | Request::Holdings(..) => MAX_DATA_BYTES,
-        Request::Epochs(_) => MAX_EPOCH_BYTES,
+        Request::Epochs(_) | Request::Kept => MAX_EPOCH_BYTES,
         _ => 2 * wire::MAX_LIST_BYTES,
     };
     match socket {

@@ -20,9 +20,9 @@ pub struct Jwk {
 /// Why a key cannot be used. No message quotes it, since it may be secret.
 #[derive(Debug, thiserror::Error)]
 pub enum KeyError {
-    /// Its file cannot be read.
-    #[error("cannot read {}: {}", .0.display(), .1)]
-    Read(PathBuf, io::Error),
+    /// Its file cannot be read. The name is left out, since a key or a token may have been given in its place.
+    #[error("cannot read the key's file: {0}")]
+    Read(io::Error),
     /// That is some other file.
     #[error("{} holds no secret Ed25519 key as a JWK; `tickproof tokens key` makes one", .0.display())]
     Format(PathBuf),
@@ -60,7 +60,7 @@ pub fn read_public_key(text: &str) -> Result<PublicKey, KeyError> {
 
 /// Reads a file with a secret key.
 pub fn load_key(path: &Path) -> Result<SecretKey, KeyError> {
-    let text = fs::read_to_string(path).map_err(|error| KeyError::Read(path.into(), error))?;
+    let text = fs::read_to_string(path).map_err(KeyError::Read)?;
     let read = |jwk: Jwk| {
         Some(SecretKey::new(&read_bytes(jwk.d.as_ref()?)?))
             .filter(|key| Some(key.public()) == jwk.public_key())
@@ -71,4 +71,11 @@ pub fn load_key(path: &Path) -> Result<SecretKey, KeyError> {
 
 fn read_bytes(text: &str) -> Option<[u8; 32]> {
     BASE64URL_NOPAD.decode(text.as_bytes()).ok()?.try_into().ok()
+}
+
+#[test]
+fn a_key_that_is_given_in_place_of_its_file_is_not_shown() {
+    let jwk = Jwk::secret(&SecretKey::new(&[1; 32]));
+    let error = load_key(serde_json::to_string(&jwk).unwrap().as_ref()).err().unwrap();
+    assert!(!format!("{error} {error:?}").contains(&jwk.d.unwrap()), "{error}");
 }

@@ -58,9 +58,28 @@ fn usage(network: &Network, node: Node) -> Vec<Value> {
     lines.filter(|line| line["holder"] == "alice").collect()
 }
 
-/// The refusal of each way to ask a feed's port for trades, or nothing if some way was not refused.
+/// The refusal of one call, or with none of a link.
 #[tokio::main(flavor = "current_thread")]
-async fn feed_refusal(
+async fn refusal_of(
+    feed: &Feed,
+    address: &str,
+    credentials: Option<&Credentials>,
+    knows: bool,
+    call: Option<&wire::Request>,
+) -> Option<wire::Refusal> {
+    let hello = Hello::new(feed.id, 1, call.is_none()).knowing(knows);
+    let mut socket = wire::connect_with(address, hello, credentials).await.unwrap();
+    if let Some(call) = call {
+        wire::write_frame(&mut socket, &call.frame()).await.unwrap();
+    }
+    match wire::read_reply(&mut socket, wire::MAX_EPOCH_BYTES).await {
+        Err(CallError::Refused(refusal)) => Some(refusal),
+        _ => None,
+    }
+}
+
+/// The refusal of each way to ask a feed's port for trades, or nothing if some way was not refused.
+fn feed_refusal(
     feed: &Feed,
     address: &str,
     credentials: Option<&Credentials>,
@@ -78,15 +97,7 @@ async fn feed_refusal(
         .chain([wire::Request::Edge(files[1]..files[1])]);
     let mut refusals = Vec::new();
     for call in calls.map(Some).chain([None]) {
-        let hello = Hello::new(feed.id, 1, call.is_none()).knowing(knows);
-        let mut socket = wire::connect_with(address, hello, credentials).await.unwrap();
-        if let Some(call) = call {
-            wire::write_frame(&mut socket, &call.frame()).await.unwrap();
-        }
-        match wire::read_reply(&mut socket, wire::MAX_EPOCH_BYTES).await {
-            Err(CallError::Refused(refusal)) => refusals.push(refusal),
-            _ => return None,
-        }
+        refusals.push(refusal_of(feed, address, credentials, knows, call.as_ref())?);
     }
     refusals.dedup();
     assert_eq!(refusals.len(), 1);
@@ -321,6 +332,30 @@ fn a_restored_exchange_fetches_a_closed_feeds_history_from_its_witness() {
     );
     network.operate(&["relays", "add", "later.invalid:1"]).succeeds();
     assert!(fs::read_to_string(network.dir().join("feed.toml")).unwrap().contains("[closed.issuers]"));
+}
+
+#[test]
+fn a_witness_learns_which_credentials_were_voided_while_the_feed_was_open_or_before_it_got_its_disk() {
+    let network = Network::start(1);
+    let (feed, witness) = (network.feed_file().feed, network.node(WITNESS).address);
+    network.operate(&["relays", "issue", "--out", "new.toml", &network.relay(0)]).succeeds();
+    network.operate(&["relays", "issue", "--own", "--out", "own.toml", "own.invalid:1"]).succeeds();
+    network.operate(&["relays", "remove", "own.invalid:1"]).succeeds();
+    network.operate(&["tokens", "close"]).succeeds();
+    let refusal = |file: &str| {
+        let credentials = Credentials::load(&network.dir().join(file), &feed).unwrap();
+        refusal_of(&feed, &witness, Some(&credentials), true, Some(&wire::Request::Checkpoint))
+    };
+    for is_new in [false, true] {
+        if is_new {
+            network.erase(WITNESS);
+            wait_until("the witness listens", || TcpStream::connect(&witness).is_ok());
+        }
+        for file in ["relay-0.toml", "own.toml"] {
+            wait_until("void credentials are refused", || refusal(file) == Some(wire::Refusal::Closed));
+        }
+        assert_eq!(refusal("new.toml"), None);
+    }
 }
 
 #[test]

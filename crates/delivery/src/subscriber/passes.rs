@@ -1,6 +1,6 @@
 //! Shows a token to the relays of a closed feed, and has the driver renew it.
 //!
-//! A subscriber never reads its token, and needs no wall clock: home says when it is ending. Until some relay has asked for
+//! A subscriber needs no wall clock, since home says when its token is ending. Until some relay has asked for
 //! one, it sends just what it sends on an open feed. See `docs/tokens.md`.
 
 use std::time::Duration;
@@ -61,6 +61,21 @@ impl Holder {
         }
         !matches!(self.fetch, Fetch::EndedAt(_))
     }
+}
+
+/// A token's `max_queries`. It is the only claim that a subscriber reads, which does not repay a browser a parser.
+fn max_queries(token: &str) -> Option<usize> {
+    const DIGITS: &str = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_";
+    let (mut claims, mut bits, mut count) = (String::new(), 0u32, 0);
+    for digit in token.split('.').nth(1)?.chars() {
+        (bits, count) = (bits << 6 | DIGITS.find(digit)? as u32, count + 6);
+        if count >= 8 {
+            count -= 8;
+            claims.push(char::from((bits >> count) as u8));
+        }
+    }
+    let value = claims.split_once("\"max_queries\"")?.1.trim_start().strip_prefix(':')?;
+    value.split([',', '}']).next()?.trim().parse().ok()
 }
 
 /// Text from a relay or an application, without any token.
@@ -231,9 +246,32 @@ impl Subscriber {
         if *holder.is_renewed.get_or_insert(!is_coming) { refusal } else { Refusal::Busy }
     }
 
+    /// Whether its own token bears out the refusal of this query. Any other relay would take that one alone, become home, and
+    /// refuse another.
+    pub(super) fn has_too_many(&self, query: QueryId, refusal: Refusal) -> bool {
+        let most = || max_queries(self.holder.as_ref()?.token.as_ref()?);
+        refusal == Refusal::Unauthorized
+            && !query.is_check()
+            && most().is_some_and(|most| self.queries.iter().filter(|it| !it.id.is_check()).count() > most)
+    }
+
     /// Call when home has served, and for a new query.
     #[inline]
     pub(super) fn trust_token(&mut self) {
         self.holder.iter_mut().for_each(|holder| holder.is_renewed = None);
+    }
+}
+
+#[test]
+fn the_limit_is_read_however_the_claims_are_laid_out() {
+    for (claims, most) in [
+        // {"sub":"?>é","max_queries":12}
+        ("eyJzdWIiOiI_PsOpIiwibWF4X3F1ZXJpZXMiOjEyfQ", Some(12)),
+        // { "max_queries" : 3 , "sub": "a" }
+        ("eyAibWF4X3F1ZXJpZXMiIDogMyAsICJzdWIiOiAiYSIgfQ", Some(3)),
+        // {"sub":"\"max_queries\":1,","max_queries":null}
+        ("eyJzdWIiOiJcIm1heF9xdWVyaWVzXCI6MSwiLCJtYXhfcXVlcmllcyI6bnVsbH0", None),
+    ] {
+        assert_eq!(max_queries(&format!("eyJ.{claims}.x")), most);
     }
 }

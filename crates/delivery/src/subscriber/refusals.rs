@@ -73,6 +73,14 @@ impl Subscriber {
             None if origin.transport == Transport::Stream => self.end_stream(origin.contact, &said, now),
             None => self.leave(origin.contact, &said, now),
         }
+        if let Some(query) = query.filter(|query| self.has_too_many(*query, refusal)) {
+            self.end_query(
+                query,
+                format!("this client has more queries than its token allows; {relay} says: {reason}"),
+                now,
+            );
+            return Effect::Useful;
+        }
         let refusal = self.weigh(query, refusal, now);
         refused.into_iter().for_each(|query| self.note_refusal(query, &relay, refusal, reason, now));
         Effect::Useful
@@ -111,11 +119,18 @@ impl Subscriber {
         if starts_over {
             self.ask_as_new(index, now);
         } else if ends {
-            self.verifier
-                .end(query, format!("every relay refused the query; {relay} says that {why}: {reason}"));
-            self.regroup(now);
-            self.forget(query);
+            self.end_query(
+                query,
+                format!("every relay refused the query; {relay} says that {why}: {reason}"),
+                now,
+            );
         }
+    }
+
+    fn end_query(&mut self, query: QueryId, reason: String, now: Nanos) {
+        self.verifier.end(query, reason);
+        self.regroup(now);
+        self.forget(query);
     }
 
     /// The relay that showed the list may hide a newer one. So those that it removes are asked too, but may be silent.

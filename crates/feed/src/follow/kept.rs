@@ -1,4 +1,4 @@
-//! A relay of the operator's learns what it must keep. Until it has, it deletes nothing.
+//! A relay of the operator's learns what it must keep, and which credentials are void. Until it has, it deletes nothing.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -52,6 +52,7 @@ fn obey(node: &Node, word: SignedKept) {
         && node.feed.start_ns(word.as_of).saturating_add(MAX_AGE_NS) >= node.feed.start_ns(view.end())
         && node.signed_kept.lock().as_ref().is_none_or(|last| last.rank() <= word.rank())
     {
+        word.issues.iter().for_each(|it| node.issues.note_issue(&it.address, it.issued_ms));
         let is_witness = word.keepers.witnesses.iter().any(|it| Some(&**it) == node.address());
         // One that is neither listed nor an upstream is there to become a witness, and must first hold what those owe.
         let is_bound = is_witness || node.place().is_none();

@@ -210,7 +210,9 @@ fn kept(node: &Node) -> Option<SignedKept> {
     // Read first, since the log is never behind it.
     let as_of = node.view()?.end();
     let own = node.keepers.lock().clone().zip(node.signer.lock().clone());
-    own.map(|(keepers, signer)| SignedKept::sign(&node.feed, &signer, keepers, as_of))
+    let issues = node.roster.is_closed().then(|| node.issues.all()).into_iter().flatten();
+    let issues = issues.map(|(address, issued_ms)| wire::Issue { address, issued_ms }).collect();
+    own.map(|(keepers, signer)| SignedKept::sign(&node.feed, &signer, keepers, issues, as_of))
         .or_else(|| node.signed_kept.lock().clone())
 }
 

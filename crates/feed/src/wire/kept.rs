@@ -17,25 +17,40 @@ pub struct Keepers {
     pub witnesses: Vec<String>,
 }
 
-/// That under the key that signs the heads, so that nothing between a witness and the members can make it delete.
+/// When the newest credentials for an address were issued.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Issue {
+    pub address: String,
+    pub issued_ms: u64,
+}
+
+/// Those under the key that signs the heads, so that nothing between a witness and the members can make it delete.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SignedKept {
     pub(crate) keepers: Keepers,
+    /// Only on a closed feed. Few relays call a witness, so it would not learn that their earlier credentials are void.
+    pub(crate) issues: Vec<Issue>,
     /// The first epoch that its member had not signed.
     pub(crate) as_of: Epoch,
     delegation: Delegation,
     signed: SignedNode,
 }
 
-fn digest(keepers: &Keepers, as_of: Epoch) -> Digest {
-    Digest::of(Tag::Kept, &[as_of.bytes(), keepers.bytes()].concat())
+fn digest(keepers: &Keepers, issues: &impl Field, as_of: Epoch) -> Digest {
+    Digest::of(Tag::Kept, &[as_of.bytes(), keepers.bytes(), issues.bytes()].concat())
 }
 
 impl SignedKept {
-    pub(crate) fn sign(feed: &Feed, signer: &Signer, keepers: Keepers, as_of: Epoch) -> Self {
+    pub(crate) fn sign(
+        feed: &Feed,
+        signer: &Signer,
+        keepers: Keepers,
+        issues: Vec<Issue>,
+        as_of: Epoch,
+    ) -> Self {
         let delegation = *signer.delegation();
-        let signed = signer.sign_node(feed, delegation.first, &digest(&keepers, as_of));
-        Self { keepers, as_of, delegation, signed }
+        let signed = signer.sign_node(feed, delegation.first, &digest(&keepers, &issues, as_of));
+        Self { keepers, issues, as_of, delegation, signed }
     }
 
     /// Orders them. An earlier key may have leaked, so it outranks no later one.
@@ -47,7 +62,7 @@ impl SignedKept {
     pub(crate) fn verify(&self, feed: Feed, serial: u32) -> Result<(), Rejection> {
         let mut keyring = Keyring::new(feed, serial);
         keyring.admit(&self.delegation)?;
-        keyring.verify_node(&self.signed, &digest(&self.keepers, self.as_of))
+        keyring.verify_node(&self.signed, &digest(&self.keepers, &self.issues, self.as_of))
     }
 }
 
@@ -89,7 +104,8 @@ impl SignedHoldings {
 
 fields!(Kept: page, owed);
 fields!(Keepers: kept, witnesses);
-fields!(SignedKept: keepers, as_of, delegation, signed);
+fields!(Issue: address, issued_ms);
+fields!(SignedKept: keepers, issues, as_of, delegation, signed);
 fields!(Holdings: is_archive, end, head, lacked);
 fields!(SignedHoldings: holdings, attestation);
 
@@ -110,15 +126,22 @@ mod tests {
         let sign = |root: &RootKey, serial| {
             let grant = root.delegate(&feed(root), serial, PublicKey::of(&[3; 32]), Epoch(0), Epoch::MAX);
             let keepers = Keepers { kept: Kept { page: 5, owed: 5 }, witnesses: vec!["a:1".into()] };
-            SignedKept::sign(&feed(root), &Signer::new(&[3; 32], grant).unwrap(), keepers, Epoch(200))
+            SignedKept::sign(
+                &feed(root),
+                &Signer::new(&[3; 32], grant).unwrap(),
+                keepers,
+                Vec::new(),
+                Epoch(200),
+            )
         };
         let counts = |word: SignedKept| word.verify(feed(&root), 2).is_ok();
         assert_eq!([1, 2, 3].map(|serial| counts(sign(&root, serial))), [false, true, true]);
         assert!(!counts(sign(&other, 2)));
-        let edits: [fn(&mut SignedKept); 4] = [
+        let edits: [fn(&mut SignedKept); 5] = [
             |it| it.keepers.kept.page += 1,
             |it| it.keepers.kept.owed += 1,
             |it| it.keepers.witnesses.clear(),
+            |it| it.issues.push(Issue { address: "a:1".into(), issued_ms: 1 }),
             |it| it.as_of.0 += 1,
         ];
         for edit in edits {

@@ -24,6 +24,7 @@ pub use codec::KeyedHead;
 pub(crate) use codec::{Field, field, fields, frame, unframe, variants};
 pub use datagram::{Channel, Datagram, MAX_DATAGRAM_BYTES, Receipt, key_of};
 pub use extensions::HelloExtensions;
+pub(crate) use kept::Issue;
 pub use kept::{Holdings, Keepers, SignedHoldings, SignedKept};
 pub use lineup::{Lineup, Place, Seat, SignedLineup};
 pub use messages::{

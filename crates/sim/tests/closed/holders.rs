@@ -1,14 +1,16 @@
 //! A few holders of tokens, and those who have none.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use tickproof_core::{Epoch, Event, SecretKey};
+use tickproof_core::{Epoch, Event, Nanos, SecretKey};
+use tickproof_delivery::relay::{Account, Gate, Grant, Rights};
 use tickproof_delivery::{Choice, Start};
 use tickproof_protocol::{Datagram, Request, Show, Tag, Want};
 use tickproof_sim::judge::{assert_current, assert_safe, assert_well};
 use tickproof_sim::net::{End, Line, Overheard};
 use tickproof_sim::{World, ms};
-use tickproof_tokens::Claims;
+use tickproof_tokens::{Claims, Issuers};
 
 use super::DATAGRAMS;
 use crate::issuer::{Closing, DAY, tokens_lasting};
@@ -201,6 +203,48 @@ fn each_limit_refuses_only_the_query_that_passes_it() {
         assert_eq!(world.users[0].results(1), []);
         assert_current(&world, 0, 0);
     }
+}
+
+#[test]
+fn queries_beyond_the_limit_end_although_other_relays_would_take_them_alone() {
+    let mut world = closed(3);
+    world.join(&[VWAP; 5]);
+    world.give_tokens(0, DAY, |it| it.max_queries = Some(3));
+    world.run(15_000);
+    let ended = Vec::from_iter(world.users[0].endings().into_iter().map(|(query, _)| query));
+    assert_eq!((ended.len(), world.users[0].switches()), (2, vec![]));
+    (0..5).filter(|query| !ended.contains(query)).for_each(|query| assert_current(&world, 0, query));
+}
+
+/// Allows every holder one query, whatever its token says.
+struct Stingy(Issuers);
+
+impl Gate for Stingy {
+    fn now(&self) -> Nanos {
+        self.0.now()
+    }
+
+    fn admit(&self, show: &Show<'_>) -> Result<Grant, String> {
+        Ok(Grant { rights: Rights { queries: Some(1), ..Rights::default() }, ..self.0.admit(show)? })
+    }
+
+    fn lapse(&self, grant: &Grant) -> Option<String> {
+        self.0.lapse(grant)
+    }
+
+    fn note_refusal(&self, _: &Account, _: &str) {}
+}
+
+#[test]
+fn one_relay_cannot_end_a_query_within_the_limit() {
+    let mut world = closed(2);
+    let gate = Stingy(world.gate(0, true));
+    world.relays[0].set_gate(Arc::new(gate));
+    world.join(&[VWAP; 3]);
+    world.give_tokens(0, DAY, |it| it.max_queries = Some(3));
+    world.run(15_000);
+    assert_eq!((world.users[0].refusals().contains(&0), world.users[0].endings()), (true, vec![]));
+    (0..3).for_each(|query| assert_current(&world, 0, query));
 }
 
 #[test]

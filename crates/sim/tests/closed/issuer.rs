@@ -28,6 +28,9 @@ pub trait Closing {
     /// Has one relay take a list that closes the feed, with or without the issuer. Returns its holders' accounts.
     fn close_relay(&mut self, relay: usize, has_issuer: bool) -> Arc<Accounts>;
 
+    /// That relay's judge under such a list.
+    fn gate(&self, relay: usize, has_issuer: bool) -> Issuers;
+
     /// Gives a subscriber a key, and for that tokens which last for `life` and which `limit` has changed.
     fn give_tokens(&mut self, user: usize, life: Duration, limit: impl Fn(&mut Claims) + Send + 'static);
 }
@@ -39,17 +42,21 @@ impl Closing for World {
     }
 
     fn close_relay(&mut self, relay: usize, has_issuer: bool) -> Arc<Accounts> {
-        let (key, clock, accounts) =
-            (PublicKey::of(&ISSUER_SECRET), self.clock.clone(), Arc::<Accounts>::default());
+        let gate = Arc::new(self.gate(relay, has_issuer));
+        self.relays[relay].set_gate(gate.clone());
+        gate.accounts.clone()
+    }
+
+    fn gate(&self, relay: usize, has_issuer: bool) -> Issuers {
+        let (key, clock) = (PublicKey::of(&ISSUER_SECRET), self.clock.clone());
         let issuers = has_issuer.then(|| (ISSUER.into(), key)).into_iter().collect();
-        self.relays[relay].set_gate(Arc::new(Issuers {
+        Issuers {
             feed: self.exchange.feed,
             access: Access { members_key: key, issuers },
             address: Some(Line::address(relay).to_string()),
-            accounts: accounts.clone(),
+            accounts: Arc::default(),
             clock: Box::new(move || clock.load(Relaxed)),
-        }));
-        accounts
+        }
     }
 
     fn give_tokens(&mut self, user: usize, life: Duration, limit: impl Fn(&mut Claims) + Send + 'static) {
