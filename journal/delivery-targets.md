@@ -1,7 +1,7 @@
 # The mark for new delivery rules to beat
 
 These are the rules of 0.3.0 in the [calibrated simulator](simulator-costs.md), from `cargo run -p tickproof-sim --profile sim --example table`.
-Each figure is the worst of seeds 0 to 4, and times are in seconds. Bold figures miss [their targets](../docs/simulation.md#the-table-of-targets). No run broke a promise.
+Each figure is the worst of seeds 0 to 4, and times are in seconds. Bold figures miss [their targets](../crates/sim/README.md#the-table-of-targets). No run broke a promise.
 
 ## Passing trouble
 
