@@ -315,7 +315,7 @@ folders, feed and key files, cursors and recordings carry over, and no result is
 2. Stop everything. Upgrade exchange nodes, publishers, relays and subscribers, and install the new systemd units.
 3. Open UDP on each exchange node's feed port, and on each relay's port.
 4. Start the exchange. The feed changes to proof format 2 by itself, and keeps its history.
-5. Give each listed relay credentials: `tickproof relays issue --operator operator.toml --out relay-N.toml HOST:PORT`, then `relay --credentials relay-N.toml`. Without them it shares a small allowance of the feed with all unlisted relays. [Under systemd](../docs/operations.md#systemd), the unit hands the file over.
+5. Give each listed relay credentials: `tickproof relays issue --operator operator.toml --out relay-N.toml HOST:PORT`, then `relay --credentials relay-N.toml`. Without them it shares a small allowance of the feed with all unlisted relays. [Under systemd](../docs/deploying.md), the unit hands the file over.
 
 The operator's machines now feed every site, at about 1.3 MB/s each and three times that in a burst. Where their lines are too small, add [upstreams](../docs/feed.md) of your own.
 Run `modprobe tcp_bbr` on machines with far links. Plan for 15% more disk, 0.1 core and 350 MiB more at each relay, and up to 160 MiB that each exchange node keeps ready for a burst.
