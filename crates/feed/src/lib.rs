@@ -2,7 +2,7 @@
 //!
 //! An exchange node runs a [`Server`]. A relay runs a [`Follower`], which rebuilds the feed and serves it onwards
 //! in the same way. What the two ends of a link decide is in [`sender`] and [`receiver`], which do no I/O.
-//! `docs/feed.md` has the protocol.
+//! The crate's README has the protocol.
 
 mod archive;
 mod caller;

@@ -1,4 +1,4 @@
-//! Prints how delivery fares against its targets, in simulated time. `docs/simulation.md` explains the rows.
+//! Prints how delivery fares against its targets, in simulated time. The crate's README explains the rows.
 
 use std::ops::Range;
 

@@ -1,6 +1,6 @@
 //! Which amendments matter to one update. Prover and verifier both ask here.
 //!
-//! `docs/protocol.md` defines *told*, *netted* and *disturbing* amendments, and *holes*.
+//! The crate's README defines *told*, *netted* and *disturbing* amendments, and *holes*.
 
 use std::ops::Range;
 

@@ -1,4 +1,4 @@
-//! Which relay to be at while home serves, and which to keep as the standby. See `docs/placement.md`.
+//! Which relay to be at while home serves, and which to keep as the standby. See the crate's README.
 
 use std::sync::Arc;
 

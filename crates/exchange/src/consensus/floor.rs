@@ -2,7 +2,7 @@
 //!
 //! Raft relies on every node remembering its votes and its entries, and a node cannot tell that its
 //! disk is an old copy. So every start finds a [`Floor`] that covers whatever earlier runs of this node
-//! may have promised. `docs/exchange-safety.md` has the argument, and `tests/model` checks it.
+//! may have promised. The crate's README has the argument, and `tests/model` checks it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;

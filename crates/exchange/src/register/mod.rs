@@ -1,7 +1,7 @@
 //! Nothing is signed until most witnesses have recorded it in their [registers](tickproof_feed::register).
 //!
 //! A leader first raises its term there, and checks that its log contains their marks. It then marks each `Seal` while the
-//! members build that epoch, and records a head only once most witnesses hold its mark. `docs/exchange-safety.md` has the
+//! members build that epoch, and records a head only once most witnesses hold its mark. The crate's README has the
 //! argument, and `tests/model/register.rs` checks it.
 
 pub(crate) mod cold;

@@ -1,6 +1,6 @@
 //! A witness's *register*: a term and a mark, which the exchange's leader sets before anything is signed.
 //!
-//! `docs/exchange-safety.md` has the argument. The register has its own file, thread and link, so that neither the
+//! The exchange's README has the argument. The register has its own file, thread and link, so that neither the
 //! witness's history nor its followers can hold a head up.
 
 mod file;

@@ -1,4 +1,4 @@
-//! Finds the amendments that disturb a window, and proves the lanes that patch a board. `docs/protocol.md` has the rules.
+//! Finds the amendments that disturb a window, and proves the lanes that patch a board. The core's README has the rules.
 
 use std::collections::BTreeSet;
 use std::ops::Range;

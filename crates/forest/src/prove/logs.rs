@@ -1,4 +1,4 @@
-//! Writes the logs of amendments that one walk shows. `docs/protocol.md` has the rules.
+//! Writes the logs of amendments that one walk shows. The core's README has the rules.
 
 mod lasts;
 
