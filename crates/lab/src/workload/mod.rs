@@ -145,6 +145,7 @@ impl Workload {
             for key in 0..TRIAL_DRAWS {
                 let query: Query = template.draw(&market, 0, &mut Random::keyed(self.seed, key)).parse()?;
                 Plan::new(feed, &query)?;
+                ensure!(query.last.is_none(), "a workload's query cannot have LAST: {}", query.text);
             }
         }
         Ok(())

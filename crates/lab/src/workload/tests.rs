@@ -99,6 +99,8 @@ fn mistakes_are_named() {
     }
     let workload = with_group("query = 'SELECT * FROM trades WINDOW 150ms'").unwrap();
     assert!(workload.check_queries(&FEED).is_err());
+    let workload = with_group("query = 'SELECT * FROM trades WINDOW 1h LAST 5 TRADES'").unwrap();
+    assert!(workload.check_queries(&FEED).unwrap_err().to_string().contains("cannot have LAST"));
 }
 
 /// Two groups of 50,000 seats, of which the second has its own transport and path.
