@@ -37,3 +37,6 @@ A `TradeWindow` is the exception. It is plain data, because a template should fo
 A store subscribes again when a result tells of an amendment in a finished bar. My first version did so for every such result, and the page's test passed. A test that counted subscriptions found ten where one was due:
 the bar in whose time the bust took effect tells of it at every replay. The second version asked once, from the newest result, and kept the busted price, since finished bars have only the amendments from before the first result's step.
 It now waits for the next result, and asks then.
+
+That version still asked without end while a recent bar told of a bust at every replay: 2,105 subscriptions in 80 s under steady busts, against 77 once it ignores results from before its last request.
+It also kept a busted bar if the result that told of it came late, or if `ON CHANGE` gave no next result.

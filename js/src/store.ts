@@ -54,7 +54,9 @@ export class Keeper {
   readonly #listeners = new Set<{ listener: (state: State) => void }>();
   #state = WAITING;
   #window = new TradeWindow();
-  #running: { client: Client; query: Query; isLive?: boolean; isRestated?: boolean } | undefined;
+  #running: { client: Client; query: Query; isRestated?: boolean } | undefined;
+  /** The bars have every amendment that a result before this epoch tells of. */
+  #askedAgainAt = 0;
 
   /** `onDemand` is called when it may need to be started or stopped. */
   constructor(text: string, onDemand: () => void, onNotice: (event: Notice) => void) {
@@ -117,13 +119,12 @@ export class Keeper {
           error: undefined,
         });
         this.#judge(this.#state.result!.epoch);
-        if (query.bars && "rows" in event) this.#followAmendments(event);
-        return;
-      case "caught_up":
-        this.#running!.isLive = true;
+        if (query.bars && "rows" in event)
+          this.#followAmendments(event.epoch, isRestating(event, this.#state.bars));
         return;
       case "unchanged":
-        return this.#judge(event.epoch);
+        this.#judge(event.epoch);
+        return this.#followAmendments(event.epoch);
       case "stale":
         return this.#change({ status: "stale" });
       case "never_traded":
@@ -137,18 +138,18 @@ export class Keeper {
     }
   }
 
-  /** Asks again after an amendment of a finished bar. The bars on show stay until each has been proven again. */
-  #followAmendments(result: RowsResult): void {
+  /**
+   * Asks again after an amendment of a finished bar. The bars on show stay until each has been proven again.
+   * Finished bars have only the amendments from before the newest result's step, so this waits for a later `epoch`.
+   */
+  #followAmendments(epoch: number, restates = false): void {
     const running = this.#running!;
-    // The first bars tell of amendments that took effect in their time, although they come with those in them.
-    running.isLive ||= running.client.isCurrent(result);
-    // Finished bars have only the amendments from before the newest result's step, so this waits for the next.
-    if (!running.isRestated) {
-      running.isRestated = running.isLive && isRestating(result, this.#state.bars);
-      return;
+    if (running.isRestated && this.#state.status === "fresh") {
+      this.#askedAgainAt = epoch;
+      this.#leave();
+      this.#onDemand();
     }
-    this.#leave();
-    this.#onDemand();
+    running.isRestated ||= restates && epoch >= this.#askedAgainAt;
   }
 
   #leave(): void {

@@ -57,7 +57,8 @@ const countIn = (result) =>
 /** @type {(query: string, result: Result, lives: Life[]) => void} */
 function assertCounted(query, result, lives) {
   const endNs = BigInt(result.end_ns);
-  const startNs = query.includes("DURING") ? endNs - BigInt(STEP) * EPOCH_NS : BigInt(result.start_ns ?? 0);
+  const barNs = BigInt(query.endsWith("BARS") ? (result.start_ns ?? 0) : 0);
+  const startNs = query.includes("DURING") ? endNs - BigInt(STEP) * EPOCH_NS : barNs;
   const counted = lives.filter(
     ({ made, busted }) => startNs <= made && made < endNs && endNs <= (busted ?? endNs),
   );
