@@ -25,7 +25,14 @@ After five minutes offline a watchlist replayed 304 old results before a current
 
 Recordings cannot hold bars. A bar that was fetched after a bust differs from the same bar as it ended, so two joined runs would look like two histories.
 
-After a skip, amendments are told only if the first window shows them anyway. The hidden query that bars use would tell of all, but it opens every lane again, which would take a watchlist past 20 kB.
+At first, amendments were told after a skip only if the first window showed them anyway. The hidden query that bars use opens every lane again, which would take a watchlist past 20 kB.
+But a first window of `FROM trades` shows none. On real processes such a tape came back from an outage with busted trades on it and no word of that, and a whole market's aggregate netted them untold.
+Those two kinds of query now run the hidden query too, and a watchlist of `amended_trades` costs what it did. Recordings do not hold its proof.
+Running it before every first window made a search among slow relays take 16 to 19 s in place of 4 to 6. It now runs after the first window, and only if that shows a log with a notice since the gap began.
+
+The time that a first result took was at first counted from the end of its hidden queries. If those and the first window each took over 3 s, the result was too old when it came, and the query started again.
+
+The hidden queries of bars at first ran side by side. A token with `max_queries` of 1 then ended a chart at its first pause, so they now run in turn.
 
 ## Back from five minutes offline
 

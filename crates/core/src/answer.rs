@@ -86,6 +86,8 @@ pub struct Answer {
     pub(crate) mark: HistoryMark,
     pub(crate) rewrite: Option<Rewrite>,
     pub(crate) skipped: Option<Epoch>,
+    /// Whether it follows a skip, and its proof does not rule out amendments during that.
+    pub(crate) may_lack_amendments: bool,
     pub(crate) sources: Option<Sources>,
     pub(crate) lags_ms: [Option<u32>; 2],
 }
@@ -120,6 +122,7 @@ impl Answer {
             mark,
             rewrite,
             skipped: None,
+            may_lack_amendments: false,
             sources: None,
             lags_ms: [None; 2],
         }

@@ -139,9 +139,8 @@ impl Verifier {
         let symbols = if matches!(anchor, Anchor::Vouched(_)) { Vec::new() } else { symbols };
         let mut told = Some((query, answers, symbols));
         if let Some(owner) = self.owner_of(query) {
-            told.take()
-                .into_iter()
-                .for_each(|(_, answers, _)| self.take_help((owner, query), answers, anchor.epoch(), now));
+            let help = |(_, answers, _)| self.take_help((owner, query), answers, anchor.epoch(), now);
+            told = told.map(help).filter(|held| !held.is_empty()).map(|held| (owner, held, Vec::new()));
         } else if let Some((_, answers, symbols)) = told.take_if(|_| query.is_part()) {
             told = self
                 .take_part(query, answers, symbols)
@@ -149,7 +148,9 @@ impl Verifier {
         }
         self.saw_standing(anchor.epoch(), anchor.standing(), now);
         let results = told.as_ref().map_or(0, |(_, answers, _)| answers.len());
-        let moved = told.map(|(query, answers, symbols)| self.tell(query, answers, symbols, relay, now));
+        let moved = told.map(|(query, answers, symbols)| {
+            self.tell(query, answers, symbols, (relay, anchor.epoch()), now)
+        });
         if has_left_board {
             self.note_restart(query, None);
         }
@@ -167,7 +168,7 @@ impl Verifier {
         query: QueryId,
         answers: Vec<Answer>,
         symbols: Vec<Symbol>,
-        relay: &Arc<str>,
+        (relay, present): (&Arc<str>, Epoch),
         now: Nanos,
     ) -> QueryId {
         if !symbols.is_empty() {
@@ -176,7 +177,7 @@ impl Verifier {
         if self.standing_until().is_none() {
             self.tell_standing(query, now);
         }
-        let answers = if self.has_latest { self.with_bars(query, answers, now) } else { answers };
+        let answers = self.end_errand(query, answers, present, now);
         let slot = self.queries.get_mut(query).expect("it had progress");
         answers.first().inspect(|first| slot.note_arrival(self.clock.age(first.epoch(), now), now));
         self.queue.push_results(answers.into_iter().map(|answer| {

@@ -1,27 +1,28 @@
-//! Hidden queries that run before a query's first window is asked for: those that [aim a tape](super::tapes), and those that
-//! fetch [finished bars](super::bars). The query is shelved meanwhile.
+//! Hidden queries that [aim a tape](super::tapes) or fetch [finished bars](super::bars) before a query's first window is asked
+//! for, or that tell of [a gap's amendments](super::gaps) after it has come. The query is shelved meanwhile.
+//!
+//! They run one at a time, so that a query never counts twice towards a token's limit.
 
 use std::sync::Arc;
 
 use super::bars::Bars;
 use super::replay::Replay;
 use super::tapes::Aim;
-use super::{Nanos, Regrouped, Start, Verifier};
+use super::{Nanos, Regrouped, Start, Verifier, gaps};
 use crate::query::Last;
 use crate::series::Series;
 use crate::{Answer, Epoch, Query, QueryId};
 
-#[derive(Debug)]
+/// It lasts until the query's next result.
+#[derive(Debug, Default)]
 pub(super) struct Errand {
-    /// The hidden queries that have yet to end.
-    pub helpers: Vec<QueryId>,
-    pub work: Work,
-}
-
-#[derive(Debug)]
-pub(super) enum Work {
-    Aim(Aim),
-    Bars(Bars),
+    /// The hidden query that runs.
+    pub helper: Option<QueryId>,
+    aim: Option<Aim>,
+    bars: Bars,
+    /// The query's own results while they wait for the teller's, and then that one.
+    pub held: Vec<Answer>,
+    told: Option<Answer>,
 }
 
 impl Verifier {
@@ -29,22 +30,36 @@ impl Verifier {
     pub(super) fn begin_errand(&mut self, query: QueryId, present: Epoch, now: Nanos) {
         let (Some(slot), feed) = (self.queries.get(query), self.keyring.feed()) else { return };
         let Some(subscription) = slot.series.as_ref().and_then(Series::subscription) else { return };
-        let planned = match slot.query.last {
+        let (text, mut errand) = (&slot.query, Errand::default());
+        let helper = match text.last {
             Some(Last::Trades(length)) if subscription.needs_aim() => {
-                Aim::new(feed, &slot.query, length, subscription.due(), present)
-                    .map(|aim| (vec![aim.probe(feed, &slot.query)], Work::Aim(aim)))
+                errand.aim = Aim::new(feed, text, length, subscription.due(), present);
+                errand.aim.as_ref().map(|aim| aim.probe(feed, text))
             }
             Some(Last::Bars(count)) => {
-                let has_had_one = slot.latest.as_ref().is_some_and(|latest| latest.has_had_one());
-                Bars::plan(feed, &slot.query, count, subscription, has_had_one)
-                    .map(|(helpers, bars)| (helpers, Work::Bars(bars)))
+                Bars::plan(feed, text, count, subscription).and_then(|(bars, helper)| {
+                    errand.bars = bars;
+                    helper
+                })
             }
             _ => None,
         };
-        let Some((helpers, work)) = planned else { return };
+        if let Some(helper) = helper {
+            self.run_errand(query, errand, helper, present, now);
+        }
+    }
+
+    fn run_errand(
+        &mut self,
+        query: QueryId,
+        mut errand: Errand,
+        helper: (Query, Epoch),
+        present: Epoch,
+        now: Nanos,
+    ) {
         self.shelve(query, now);
-        let helpers = helpers.into_iter().map(|helper| self.add_helper(helper, present, now)).collect();
-        self.queries.get_mut(query).expect("it is live").errand = Some(Box::new(Errand { helpers, work }));
+        errand.helper = Some(self.add_helper(helper, present, now));
+        self.queries.get_mut(query).expect("it is live").errand = Some(Box::new(errand));
         self.regroup(Regrouped::Drop(query));
     }
 
@@ -63,40 +78,45 @@ impl Verifier {
 
     /// The query that a hidden one runs an errand for.
     pub(super) fn owner_of(&self, helper: QueryId) -> Option<QueryId> {
-        let helps = |id: &QueryId| self.queries.get(*id).is_some_and(|slot| slot.helpers().contains(&helper));
+        let helps = |id: &QueryId| {
+            self.queries.get(*id).and_then(|slot| slot.errand.as_ref()?.helper) == Some(helper)
+        };
         self.queries().take_while(|_| helper.is_part()).find(helps)
     }
 
-    /// Takes what an update, which was signed in the `present` epoch, has given a helper.
+    /// Takes what an update, which was signed in the `present` epoch, has given a helper. Returns the owner's results that
+    /// have waited for that.
     pub(super) fn take_help(
         &mut self,
         (owner, helper): (QueryId, QueryId),
         answers: Vec<Answer>,
         present: Epoch,
         now: Nanos,
-    ) {
+    ) -> Vec<Answer> {
         let is_dated = self.queries.get(helper).is_some_and(|slot| slot.query.interval.is_some());
         let has_more = if is_dated { self.progress(helper).is_some() } else { answers.is_empty() };
         let (feed, slot) = (self.keyring.feed(), self.queries.get_mut(owner).expect("it owns a helper"));
-        let next = match &mut slot.errand.as_mut().expect("it owns a helper").work {
-            Work::Aim(aim) => {
-                answers.first().filter(|count| aim.goes_on(count)).map(|_| aim.probe(feed, &slot.query))
-            }
-            Work::Bars(bars) => {
-                bars.take(answers, is_dated);
-                None
-            }
-        };
+        let (errand, mut next) = (slot.errand.as_mut().expect("it owns a helper"), None);
+        let mut released = Vec::new();
+        if !errand.held.is_empty() {
+            errand.told = answers.into_iter().next();
+            released = if has_more { Vec::new() } else { std::mem::take(&mut errand.held) };
+        } else if let Some(aim) = &mut errand.aim {
+            next = answers.first().filter(|count| aim.goes_on(count)).map(|_| aim.probe(feed, &slot.query));
+        } else {
+            errand.bars.finished.extend(answers);
+        }
         if !has_more {
             let next = next.map(|next| self.add_helper(next, present, now));
             self.replace_helper(owner, helper, next, now);
         }
+        released
     }
 
     /// Call for a helper that no relay will serve. Says whether its owner can do without.
     pub(super) fn goes_on_without(&mut self, owner: QueryId, helper: QueryId) -> bool {
         let errand = self.queries.get(owner).and_then(|slot| slot.errand.as_ref());
-        let can_do_without = errand.is_some_and(|errand| matches!(errand.work, Work::Aim(_)));
+        let can_do_without = errand.is_some_and(|errand| errand.aim.is_some());
         if can_do_without {
             let now = self.clock.advance(0);
             self.replace_helper(owner, helper, None, now);
@@ -108,13 +128,11 @@ impl Verifier {
     fn replace_helper(&mut self, owner: QueryId, helper: QueryId, next: Option<QueryId>, now: Nanos) {
         let slot = self.queries.get_mut(owner).expect("it owns a helper");
         let errand = slot.errand.as_mut().expect("it owns a helper");
-        errand.helpers.retain(|other| *other != helper);
-        errand.helpers.extend(next);
-        if errand.helpers.is_empty() {
+        errand.helper = next;
+        if next.is_none() {
             slot.series = slot.shelved.take().map(|shelved| shelved.series);
-            if let (Work::Aim(aim), Some(series)) = (&errand.work, &mut slot.series) {
+            if let Some((aim, series)) = errand.aim.take().zip(slot.series.as_mut()) {
                 series.aim_tape(aim.edge());
-                slot.errand = None;
             }
             slot.latest.iter_mut().for_each(|latest| latest.note_asked(now));
             self.regroup(Regrouped::Again(owner));
@@ -124,7 +142,7 @@ impl Verifier {
 
     /// Call when a query ends or leaves the line, with its errand.
     pub(super) fn drop_errand(&mut self, errand: Option<Box<Errand>>) {
-        errand.into_iter().flat_map(|errand| errand.helpers).for_each(|helper| self.drop_helper(helper));
+        errand.into_iter().flat_map(|errand| errand.helper).for_each(|helper| self.drop_helper(helper));
     }
 
     fn drop_helper(&mut self, helper: QueryId) {
@@ -132,20 +150,37 @@ impl Verifier {
         self.regroup(Regrouped::Drop(helper));
     }
 
-    /// Puts the finished bars that wait for a query's first result before its `answers`. If they are of another history than
-    /// that result, nothing is left of either, and the query starts again.
-    pub(super) fn with_bars(&mut self, query: QueryId, answers: Vec<Answer>, now: Nanos) -> Vec<Answer> {
-        let slot = self.queries.get_mut(query).filter(|slot| slot.query.has_bars() && !answers.is_empty());
-        let bars = match slot.map(|slot| slot.errand.take().map(|errand| errand.work)) {
-            Some(Some(Work::Bars(bars))) => bars,
-            Some(_) => Bars::default(),
-            None => return answers,
-        };
-        bars.before(self.keyring.feed(), answers).unwrap_or_else(|rewrite| {
-            let latest = self.queries.get_mut(query).and_then(|slot| slot.latest.as_mut());
-            latest.into_iter().for_each(|latest| latest.note_dropped(rewrite));
+    /// Adds to a query's `answers`, which were signed in the `present` epoch, what its errand has brought. If that is of another
+    /// history than they are, nothing is left of either, and the query starts again. They may first have to wait for a teller.
+    pub(super) fn end_errand(
+        &mut self,
+        query: QueryId,
+        mut answers: Vec<Answer>,
+        present: Epoch,
+        now: Nanos,
+    ) -> Vec<Answer> {
+        let slot = self.queries.get_mut(query).filter(|slot| slot.errand.is_some() || slot.latest.is_some());
+        let Some((slot, own)) = slot.zip(answers.first()) else { return answers };
+        let errand = slot.errand.take().map(|errand| *errand).unwrap_or_default();
+        // An application that has had no result shows nothing that could be amended.
+        if errand.told.is_none()
+            && slot.latest.as_ref().is_some_and(|latest| latest.has_had_one())
+            && let Some(subscription) = slot.started().and_then(Series::subscription)
+            && let Some(teller) = gaps::teller(self.keyring.feed(), &slot.query, subscription.plan(), own)
+        {
+            self.run_errand(query, Errand { held: answers, ..errand }, teller, present, now);
+            return Vec::new();
+        }
+        let Errand { bars, told, .. } = errand;
+        if bars.finished.iter().chain(&told).any(|it| it.mark().generation() != own.mark().generation()) {
+            slot.latest.iter_mut().for_each(|latest| latest.note_dropped(own.follows_rewrite()));
             self.fall_behind(query, now);
-            Vec::new()
-        })
+            return Vec::new();
+        }
+        if slot.query.has_bars() {
+            answers = bars.before(self.keyring.feed(), answers);
+        }
+        told.into_iter().for_each(|told| gaps::tell(&mut answers[0], told));
+        answers
     }
 }

@@ -7,6 +7,7 @@ mod clock;
 mod edits;
 mod errands;
 mod event;
+mod gaps;
 mod histories;
 mod lapses;
 mod nonces;

@@ -150,11 +150,6 @@ impl Slot {
         self.series.is_none() && !self.is_paused && self.errand.is_none() && since - made <= FRESH_FOR
     }
 
-    /// The hidden queries that run its errand.
-    pub fn helpers(&self) -> &[QueryId] {
-        self.errand.as_ref().map_or(&[], |errand| &errand.helpers)
-    }
-
     /// Has it [await](Self::awaits) only the nonces from about `now` on.
     pub fn wait_from(&mut self, now: Nanos) {
         *self.shelved.as_mut().map_or(&mut self.added_at, |shelved| &mut shelved.since) = now;

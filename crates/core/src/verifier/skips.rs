@@ -6,7 +6,7 @@
 use super::clock::{FRESH_FOR, NEVER, Nanos, SECOND};
 use super::{Event, Regrouped, Verifier};
 use crate::series::Series;
-use crate::{Epoch, HistoryMark, QueryId, Rewrite, Timetable};
+use crate::{Answer, Epoch, HistoryMark, QueryId, Rewrite, Timetable};
 
 /// How old a result of `LATEST ONLY` may grow before a later one is asked for in its place. A failover needs the time until the
 /// query is stale and a little more, and its catch-up costs less than a first window.
@@ -32,9 +32,10 @@ pub(super) struct Latest {
     taken: Option<HistoryMark>,
     /// If verified results have been dropped since then, the rewrite that any of them followed.
     dropped: Option<Option<Rewrite>>,
-    /// When it last went on the line.
+    /// When it last went on the line, and when it chose that result, which was before any errand.
     started_at: Nanos,
-    /// How long its first result then took. The results behind that one are as late, until one is fresh.
+    chosen_at: Nanos,
+    /// How long that result then took. The results behind that one are as late, until one is fresh.
     took: Option<Nanos>,
     /// How often it has gone on the line since its last result.
     tries: u32,
@@ -42,7 +43,7 @@ pub(super) struct Latest {
 
 impl Latest {
     pub fn start(&mut self, first: Epoch, mark: Option<HistoryMark>, now: Nanos) {
-        (self.next, self.taken, self.started_at) = (first, mark, now);
+        (self.next, self.taken, self.started_at, self.chosen_at) = (first, mark, now, now);
     }
 
     pub fn has_had_one(&self) -> bool {
@@ -50,7 +51,7 @@ impl Latest {
     }
 
     pub fn note_asked(&mut self, now: Nanos) {
-        (self.started_at, self.took) = (now, None);
+        self.started_at = now;
     }
 
     pub fn note_dropped(&mut self, rewrite: Option<Rewrite>) {
@@ -58,7 +59,7 @@ impl Latest {
     }
 
     pub fn note_arrival(&mut self, now: Nanos) {
-        self.took.get_or_insert((now - self.started_at).min(LONGEST_FIRST_WINDOW));
+        self.took.get_or_insert((now - self.chosen_at).min(LONGEST_FIRST_WINDOW));
         self.tries = 0;
     }
 
@@ -160,8 +161,10 @@ impl Verifier {
         self.note_removal(query);
         let errand = self.queries.get_mut(query).and_then(|slot| slot.errand.take());
         let had_errand = errand.is_some();
+        let held = errand.as_ref().and_then(|errand| errand.held.first()).map(Answer::follows_rewrite);
         self.drop_errand(errand);
         let slot = self.queries.get_mut(query).expect("only live queries are shelved");
+        slot.latest.as_mut().zip(held).into_iter().for_each(|(latest, rewrite)| latest.note_dropped(rewrite));
         let Some(series) = slot.series.take() else { return had_errand };
         slot.shelved = Some(Box::new(Shelved { series, since: now }));
         true
@@ -194,7 +197,7 @@ impl Verifier {
         }
         let slot = self.queries.get_mut(query).expect("it is live");
         let (Some(latest), Some(series)) = (&mut slot.latest, &mut slot.series) else { return };
-        latest.note_asked(now);
+        (latest.started_at, latest.chosen_at, latest.took) = (now, now, None);
         latest.tries = latest.tries.saturating_add(1);
         let dropped = latest.dropped.take();
         if !skips && dropped.is_none() {

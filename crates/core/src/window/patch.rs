@@ -24,6 +24,8 @@ pub(super) struct Patch {
     untold: Untold,
     /// What the last result tells of.
     pub restated: Vec<Restated>,
+    /// The edge of the feed's newest notice.
+    pub amended_at: u64,
 }
 
 impl Patch {
@@ -84,6 +86,7 @@ impl Patch {
         let rows = results.into_iter().flat_map(|(rows, _)| rows);
         self.rows = rows.filter_map(|row| Some((row.lane?, row.stats))).collect();
         self.untold.add(&advance, &notices);
+        self.amended_at = amended_at;
         (self.lanes, self.restated) = (lanes, advance.ends().flat_map(|end| self.untold.take(end)).collect());
         Ok(())
     }

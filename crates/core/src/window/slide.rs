@@ -41,6 +41,8 @@ struct Slide<'a> {
     projection: Option<&'a Arc<Projection>>,
     /// That of the rows to keep, if a board proves a prefix.
     prefix: Option<&'a Symbol>,
+    /// No log that lanes or tables have shown has a notice after this edge.
+    amended_at: u64,
 }
 
 /// What a true update leaves to commit.
@@ -270,12 +272,18 @@ impl Subscription {
             columns: &self.columns,
             projection: self.projection.as_ref(),
             prefix: board.map(|(_, prefix)| prefix),
+            amended_at: 0,
         };
         let Checked { contents, stint, held } = check(&mut slide)?;
 
         slide.history.follow(serial, stint);
         let mut answers = slide.history.answers(&slide.advance, contents);
-        answers.iter_mut().take(1).for_each(|first| first.skipped = self.skipped.take());
+        if let Some(first) = answers.first_mut() {
+            first.skipped = self.skipped.take();
+            first.may_lack_amendments = first
+                .skipped
+                .is_some_and(|from| slide.amended_at > from.next().0.saturating_sub(self.plan.longest_step));
+        }
         (self.schedule, self.known, self.format) = (slide.advance.schedule, to, Some(format));
         (self.held, self.asks_whole, self.unshown, self.by_board) = (held, false, None, by_board);
         self.logs.take_if(|logs| !logs.stretch.serves(&self.schedule, to));
@@ -332,9 +340,10 @@ impl Slide<'_> {
     }
 
     /// For the `groups` that the window's tables have just given.
-    fn tabled(&self, groups: Option<Groups>) -> Checked {
+    fn tabled(&mut self, groups: Option<Groups>) -> Checked {
         let Window::Table(table) = &*self.window else { unreachable!("tables have proven it") };
         let contents = Vec::from_iter(groups.map(|groups| self.rows(groups, table.patch.restated.clone())));
+        self.amended_at = table.patch.amended_at;
         Checked { contents, stint: Some(table.stint), held: Held::Nothing }
     }
 
@@ -367,6 +376,7 @@ impl Slide<'_> {
                 }
             })?;
         self.advance.naming = lanes.naming();
+        self.amended_at = lanes.lanes.iter().map(|lane| lane.log.edge).max().unwrap_or(0);
         // `Plan::max_results` allows for only as many rows of a prefix as a query may name.
         if plan.is_prefix && lanes.lanes.len() > 2 * MAX_NAMED_LANES && self.advance.ends().count() > 1 {
             return Err(Rejection::Shape("it covers too many epochs"));

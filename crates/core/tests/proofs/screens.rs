@@ -52,17 +52,23 @@ impl<'a> Screen<'a> {
     }
 
     fn resume(&mut self, head: u64) {
+        self.ask_again(head);
+        self.hear(head);
+    }
+
+    fn ask_again(&mut self, head: u64) {
         self.timekeeper.run(head - self.timekeeper.views.len() as u64);
         self.user.now = end(head - 1);
         self.user.verifier.resume(QueryId(0), self.user.now);
         self.user.renew(&mut self.timekeeper, 100 * MS);
-        self.hear(head);
     }
 
     fn hear(&mut self, head: u64) {
         let Self { user, world, .. } = self;
         user.now = end(head);
         loop {
+            // A token may allow only one at a time.
+            assert!(user.verifier.queries().filter_map(|query| user.verifier.progress(query)).count() <= 1);
             let bundle = |query| user.bundle_from(&world.views[head as usize], query, 3000);
             let Some(bundle) = user.verifier.queries().map(bundle).find(|it| !it.is_empty()) else { return };
             self.bytes += bundle.len();
@@ -194,6 +200,23 @@ fn a_tape_costs_its_own_trades_and_not_its_window() {
 }
 
 #[test]
+fn a_tape_from_a_slow_relay_gets_its_results() {
+    let world = busy(&[]);
+    let mut screen =
+        Screen::open(&world, "SELECT * FROM amended_trades WINDOW 1h LAST 5 TRADES LATEST ONLY", FIRST);
+    screen.user.verifier.pause(QueryId(0), screen.user.now);
+    screen.ask_again(200);
+    // The counts take 4 s, and so does the first window.
+    let user = &mut screen.user;
+    user.now = end(240);
+    while let Some(count) = user.verifier.queries().last().filter(|query| query.is_check()) {
+        user.receive(&user.bundle_from(&world.views[240], count, 3000)).unwrap();
+    }
+    screen.hear(280);
+    assert_eq!(screen.answers().last().map(Answer::epoch), Some(Epoch(280)));
+}
+
+#[test]
 fn a_tape_whose_spare_trades_are_all_busted_is_proven_again_from_further_back() {
     let world = busy(&Vec::from_iter((5700..=6000).map(|seq| (320, Seq(seq), None))));
     let plain = "SELECT * FROM amended_trades WINDOW 1h";
@@ -298,6 +321,73 @@ fn the_result_after_a_skip_nets_and_tells_of_the_amendments_in_its_window() {
             "{what}"
         );
     }
+}
+
+#[test]
+fn the_result_after_a_skip_tells_of_the_amendments_that_it_does_not_net_lane_by_lane() {
+    // The second amends a trade that has left the window, and the last takes effect in the result's own step.
+    let world = busy(&[(160, Seq(2001), None), (192, Seq(5), None), (256, Seq(1801), None)]);
+    for (what, timing) in [
+        ("SELECT * FROM trades", "WINDOW 20s EVERY 1s"),
+        ("SELECT * FROM trades WHERE symbol = 'A'", "WINDOW 20s EVERY 1s LAST 4000 TRADES"),
+        ("SELECT * FROM trades WHERE symbol = 'A'", "WINDOW 20s EVERY 1s LAST 5 TRADES"),
+        ("SELECT symbol, last FROM trades WHERE symbol IN ('A', 'B') GROUP BY symbol", "WINDOW 1s EVERY 1s"),
+        ("SELECT symbol, high FROM trades GROUP BY symbol", "SINCE '09:30 America/New_York' EVERY 1s"),
+        ("SELECT high FROM trades WHERE qty > 1", "WINDOW 20s EVERY 1s"),
+        ("SELECT count, high FROM amended_trades", "WINDOW 20s EVERY 1s"),
+        ("SELECT count FROM amended_trades WHERE price > 5", "WINDOW 20s EVERY 1s"),
+    ] {
+        let told = |ending: &str| {
+            let mut screen = Screen::open(&world, &format!("{what} {timing} {ending}"), FIRST);
+            screen.user.verifier.pause(QueryId(0), screen.user.now);
+            screen.resume(265);
+            let answers = screen.answers();
+            let amended = |answer: &Answer| {
+                if let Content::Trades(change) = answer.content() { change.amended.clone() } else { vec![] }
+            };
+            let mut amended = Vec::from_iter(answers.iter().flat_map(amended));
+            amended.sort_by_key(|it| it.was.as_ref().unwrap().seq);
+            replay(world.feed, 0, &screen.user.verifier.take_recording()).1.unwrap();
+            (answers.len(), (restated(&answers), amended))
+        };
+        let ((results, after_skip), (_, unbroken)) = (told("LATEST ONLY"), told(""));
+        assert_eq!((results, unbroken.0.len() + unbroken.1.len()), (2, 3), "{what} {timing}");
+        assert_eq!(after_skip, unbroken, "{what} {timing}");
+    }
+}
+
+#[test]
+fn a_query_of_trades_as_reported_misses_no_amendment_whenever_it_skips_or_pauses() {
+    for seed in random::seeds(6) {
+        let (world, mut rng) = market(seed);
+        for what in [
+            "SELECT count FROM trades WHERE qty > 3",
+            "SELECT symbol, vwap FROM trades GROUP BY symbol",
+            "SELECT symbol, high FROM trades WHERE price > 3 GROUP BY symbol",
+            "SELECT count FROM amended_trades",
+        ] {
+            let plain = format!("{what} WINDOW 1m EVERY 500ms");
+            let skipping = Screen::open(&world, &format!("{plain} LATEST ONLY"), FIRST).wander(&mut rng);
+            let mut unbroken = Screen::open(&world, &plain, FIRST);
+            (FIRST..EPOCHS).for_each(|head| unbroken.hear(head));
+            assert_eq!(restated(&skipping.answers()), restated(&unbroken.answers()), "{plain}");
+        }
+    }
+}
+
+#[test]
+fn a_pause_while_a_result_waits_for_its_amendments_loses_none() {
+    let world = busy(&[(160, Seq(2001), None)]);
+    let mut screen = Screen::open(&world, "SELECT high FROM trades WINDOW 1m EVERY 1s LATEST ONLY", FIRST);
+    screen.user.verifier.pause(QueryId(0), screen.user.now);
+    screen.ask_again(250);
+    let user = &mut screen.user;
+    user.receive(&user.bundle_from(&world.views[250], QueryId(0), 1 << 20)).unwrap();
+    assert!(user.verifier.progress(QueryId(0)).is_none());
+    user.verifier.pause(QueryId(0), user.now);
+    screen.resume(252);
+    let [_, after] = &screen.answers()[..] else { panic!("{:?}", screen.events) };
+    assert_eq!((after.follows_skip(), restated(&screen.answers()).len()), (Some(Epoch(FIRST + 10)), 1));
 }
 
 #[test]

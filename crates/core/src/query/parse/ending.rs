@@ -5,7 +5,7 @@ use std::ops::Range;
 use super::Parser;
 use crate::query::{Last, MAX_LAST, MAX_QUERY_BYTES, QueryError};
 
-/// More than the hidden queries of `LAST` add to its text.
+/// More than the hidden queries of `LAST` and `LATEST ONLY` add to its text.
 const ROOM_BYTES: usize = 160;
 
 #[derive(Default)]
@@ -19,8 +19,12 @@ pub(super) struct Ending {
 }
 
 impl Ending {
-    /// Fails unless its `LAST` suits the rest of the query, which may have `SELECT *` and `SINCE EACH`.
+    /// Fails unless it suits the rest of the query, which may have `SELECT *` and `SINCE EACH`.
     pub fn check(&self, text: &str, lists_trades: bool, has_periods: bool) -> Result<(), QueryError> {
+        if let Some(start) = self.sent_until.filter(|_| text.len() + ROOM_BYTES > MAX_QUERY_BYTES) {
+            let message = "with LAST or LATEST ONLY this query is too long; split it into several";
+            return Err(QueryError::new(text, &(start..text.len()), message));
+        }
         let Some((last, place)) = &self.last else { return Ok(()) };
         let message = match last {
             Last::Trades(_) if !lists_trades => "LAST n TRADES needs SELECT *",
@@ -28,9 +32,6 @@ impl Ending {
                 "LAST n BARS needs aggregates, as in SELECT open, high, low, close"
             }
             Last::Bars(_) if !has_periods => "LAST n BARS needs SINCE EACH and the length of a bar",
-            _ if text.len() + ROOM_BYTES > MAX_QUERY_BYTES => {
-                "with LAST this query is too long; split it into several"
-            }
             _ => return Ok(()),
         };
         Err(QueryError::new(text, place, message))
