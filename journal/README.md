@@ -148,7 +148,7 @@ A decision that no longer stands at all is listed last, under "Designs since rep
 | [two-million](two-million.md) | Every run across two far hops, up to the whole network |
 | [a-tenth](a-tenth.md) | A tenth of the network at the density of the whole, and the harder crowd |
 | [a-million](a-million.md) | A tenth that passed, 1.2 million subscribers, and the harder crowd at full size |
-| [tenths-with-quotes](tenths-with-quotes.md) | The far crowd and a tenth of 2 million, with witnesses and quotes |
+| [tenths-with-quotes](tenths-with-quotes.md) | Two million, the far crowd and their tenths, with witnesses and quotes |
 | [where-the-time-goes](where-the-time-goes.md) | Two million subscribers on 1,986 cores: each phase beside its limit, and why the last machines were last |
 | [second-wave](second-wave.md) | Why relays slow down after a cut has ended |
 | [quicker-door](quicker-door.md) | Why a crowd that fits waited for seconds, and what admits it sooner |
