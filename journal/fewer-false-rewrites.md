@@ -54,7 +54,20 @@ That was listed as a case that no program can tell, which was wrong. The two run
 
 With two stints, a result's `history` took over 100 characters with its epoch once a feed was 19 days old. Readers of `serve` store 100. So that form is written in radix 36, with no separators.
 
-A recording of an `ALIGNED TO` query drops that list where the clocks change. If it was replaying across such a change between two restarts that were then rolled back, it fails to verify.
+### A change of clocks
+
+A query with a time zone begins anew where the clocks change, and dropped that list there. This was first noted only as a recording that fails to verify. But a subscriber that kept running lost the list too, and was then told of a rollback with no epoch.
+Keeping it only in the subscriber ended that, and made 4 of 432 recordings fail, since the subscriber no longer asked for the stamps that `verify` had dropped. So both keep it.
+
+### What a cursor would need
+
+The list does not fit in a mark: 64 stints are 1.5 kB, and a place must lie within one sector of 512 bytes. A live mark's spare stint could name the one before its own, which covers two lost restarts and not three. None of this is built.
+
+1. Store one list beside the places, in an optional field that older cursors lack and older programs ignore. Save the file whole when a result brings a new stint, before its place moves. The list needs no trust, since hashes link it.
+2. Give it to the verifier when a query resumes, in every client, and put its stamps in the recording.
+3. Have a newcomer ask for the last 64 stamps once, after its first result, which costs up to 2 kB.
+
+A reader that keeps only an id of 100 characters would still be told with no epoch.
 
 ## A place with only an epoch
 

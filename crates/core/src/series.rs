@@ -30,20 +30,22 @@ impl Series {
 
     /// Its results are one step apart from `first` on, though their proofs are those of an `ALIGNED TO` query. If the first
     /// `strays` from that query's timetable, it tells of the amendments of exactly one step. None is of an earlier history
-    /// than the result `before` them.
+    /// than the result `before` them, which comes with the series that has proven it.
     pub fn sliding(
         feed: &Feed,
         query: &Query,
         first: Epoch,
         strays: bool,
-        before: Option<HistoryMark>,
+        before: Option<(HistoryMark, &Self)>,
     ) -> Result<Self, QueryError> {
         let mut subscription = Subscription::new(feed, query, first)?;
         if strays {
             subscription.ignore_clocks();
         }
-        Ok(Self { subscription: Some(subscription), irregular: None, is_ambiguous: false }
-            .following(before.map(|mark| mark.back_at(None))))
+        if let Some((mark, Self { subscription: Some(earlier), .. })) = before {
+            subscription.follow_mark_of(earlier, mark.back_at(None));
+        }
+        Ok(Self::of(subscription))
     }
 
     fn begin(

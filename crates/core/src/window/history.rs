@@ -181,8 +181,10 @@ impl Subscription {
 }
 
 impl History {
-    pub fn after(mark: HistoryMark) -> Self {
-        Self { mark: Some(mark), ..Self::default() }
+    /// That of the result with this mark. It keeps the stints that lead to its own, if the result is of that too.
+    pub fn after(&self, mark: HistoryMark) -> Self {
+        let earlier = self.earlier.clone().filter(|_| self.stint() == mark.stint);
+        Self { mark: Some(mark), earlier, ..Self::default() }
     }
 
     pub fn timeline(&self) -> Option<Timeline> {

@@ -140,7 +140,12 @@ impl Subscription {
 
     /// Takes the result with this mark for its last. Its window must be new.
     pub(crate) fn follow_mark(&mut self, mark: HistoryMark) {
-        self.history = History::after(mark);
+        self.history = self.history.after(mark);
+    }
+
+    /// The same for a result that `earlier` has proven.
+    pub(crate) fn follow_mark_of(&mut self, earlier: &Self, mark: HistoryMark) {
+        self.history = earlier.history.after(mark);
     }
 
     /// Takes every last step for a whole one, whatever the clocks do.

@@ -1,5 +1,6 @@
 //! A recording proves an unbroken run of results from one history, or fails.
 
+mod rollbacks;
 mod splices;
 
 use std::fs;

@@ -161,7 +161,7 @@ impl Replayed {
         let due =
             self.undelivered.front().map(Answer::epoch).or(self.series.subscription().map(|it| it.due()));
         if let Some(sliding) = self.sliding.as_ref().filter(|_| due != Some(epoch)) {
-            let before = self.delivered.map(|(_, mark)| mark);
+            let before = self.delivered.map(|(_, mark)| (mark, &self.series));
             self.series = Series::sliding(feed, sliding, epoch, !self.is_next(timetable, epoch), before)?;
             self.undelivered.clear();
         }
