@@ -155,6 +155,7 @@ A decision that no longer stands at all is listed last, under "Designs since rep
 | [failover-tail](failover-tail.md) | What decides the slowest failovers, and a trial that was left out |
 | [slow-relays](slow-relays.md) | A relay says how unsteady it is, so that its subscribers leave it only for a better one |
 | [stream-failovers](stream-failovers.md) | Two failovers by stream, a fault that remains in the model of TCP, and a rate that gave way to downloads |
+| [crowds-that-catch-up](crowds-that-catch-up.md) | Why everybody was late after a cut, and two rules against copies of a catch-up |
 | [probation](probation.md) | A new home is held to the old home's deadline |
 | [varied-workloads](varied-workloads.md) | Nine varied workloads, and an hour |
 | [large-results-far](large-results-far.md) | Why boards and first windows were late on a far path, and BBR for each burst |
