@@ -9,8 +9,8 @@ use super::{No, Search, Stage};
 use crate::subscriber::state::{Contact, Role, Scene, Survey, Tracked};
 use crate::subscriber::transport::Transport;
 use crate::tuning::{
-    ANSWER_TIME, BEHIND, CATCH_UP_SPEED, DIAL_COST, FIRST_STEPS, HEARING, LONGEST_ROUND_TRIP, LONGEST_WAIT, MARGIN,
-    PATIENT, PATIENT_ROUND, PEAK_MEMORY, PIECE_TIME, QUICK_STEPS, REQUEST_COST, STEP,
+    ANSWER_TIME, BEHIND, CATCH_UP_SPEED, DIAL_COST, FIRST_STEPS, HEARING, LONGEST_ROUND_TRIP, LONGEST_WAIT,
+    MARGIN, PATIENT, PATIENT_ROUND, PEAK_MEMORY, PIECE_TIME, QUICK_STEPS, REQUEST_COST, STEP,
 };
 
 impl Search {
@@ -63,7 +63,9 @@ impl Search {
     pub fn note_part(&mut self, earned: Nanos, scene: &Scene<'_>) {
         let (now, (spent, allowed)) = (scene.now, &mut self.arrival_time);
         let due = scene.queries.iter().filter(|query| !query.is_joining).filter_map(|query| query.due).min();
-        if let Some(ended_at) = self.noticed_at.and(due).and_then(|due| scene.verifier.clock().latest_end(due)) {
+        if let Some(ended_at) =
+            self.noticed_at.and(due).and_then(|due| scene.verifier.clock().latest_end(due))
+        {
             *allowed = (*allowed).max((now - ended_at - LONGEST_WAIT) / CATCH_UP_SPEED);
             let from = self.arrives_until.max(now);
             let more = earned.min(now + HEARING - from).min(*allowed - *spent);
