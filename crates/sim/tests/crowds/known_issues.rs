@@ -1,11 +1,12 @@
 //! Crowds on narrow links that miss their limits, most of them only with quotes. Each test says what should hold, and is expected to fail.
 
-use tickproof_sim::Transport::Stream;
+use tickproof_sim::Transport::{Browser, Stream};
 use tickproof_sim::cases::Bottleneck::*;
+use tickproof_sim::cases::audience::AUDIENCE;
 use tickproof_sim::cases::passing::{Ways, cut};
 use tickproof_sim::cases::{Crowd, Setup};
 use tickproof_sim::in_parallel;
-use tickproof_sim::judge::Score;
+use tickproof_sim::judge::{Score, Waits};
 use tickproof_sim::net::Paths::Mixed;
 
 use crate::{overload, passing, tipping};
@@ -108,4 +109,24 @@ fn no_far_stream_turns_stale_when_two_relays_are_lost_at_the_peak() {
 fn streams_that_have_moved_stay_on_time_behind_a_short_queue() {
     let setup = Setup { paths: Mixed, transport: Stream, bottleneck: ShortQueue, relays: 6, ..Setup::USUAL };
     keep_to_limits(setup, 6, &[("longest wait p99", f64::INFINITY)], passing::lose_one);
+}
+
+#[test]
+#[ignore = "sweep"]
+#[should_panic = "a limit is missed"]
+fn those_who_were_not_cut_off_stay_on_time_while_the_others_catch_up() {
+    let setup = Setup { transport: Browser, load: 0.6, ..AUDIENCE };
+    keep_to_limits(setup, 1, &[("share late of the others", 1.0)], |crowd, score| {
+        let (cut_off, others): (Vec<_>, Vec<_>) = crowd.settled().partition(|user| user % 5 < 2);
+        for (is_cut, milliseconds) in [(true, 30_000), (false, 0)] {
+            for user in &cut_off {
+                let access = &mut crowd.world.net.accesses[*user];
+                (access.cut_up, access.cut_down) = (is_cut, is_cut);
+            }
+            crowd.run(milliseconds);
+        }
+        let span = crowd.watch(10_000);
+        let stayers = others.into_iter().filter(|user| crowd.world.users[*user].queries[0].until.is_none());
+        score.few_late("share late of the others", &Waits::of(&crowd.world, span, stayers));
+    });
 }

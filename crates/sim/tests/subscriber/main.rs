@@ -1,6 +1,7 @@
 //! A few subscribers and relays, each test with one trouble. Most run twice: with datagrams, and with streams alone.
 #![expect(clippy::duplicate_mod, reason = "the same tests run on each transport")]
 
+mod catch_ups;
 mod datagrams;
 mod exits;
 mod forgers;
