@@ -116,7 +116,7 @@ fn streams_that_have_moved_stay_on_time_behind_a_short_queue() {
 #[should_panic = "a limit is missed"]
 fn those_who_were_not_cut_off_stay_on_time_while_the_others_catch_up() {
     let setup = Setup { transport: Browser, load: 0.6, ..AUDIENCE };
-    keep_to_limits(setup, 1, &[("share late of the others", 1.0)], |crowd, score| {
+    keep_to_limits(setup, 1, &[("share late of the others", 0.1)], |crowd, score| {
         let (cut_off, others): (Vec<_>, Vec<_>) = crowd.settled().partition(|user| user % 5 < 2);
         for (is_cut, milliseconds) in [(true, 30_000), (false, 0)] {
             for user in &cut_off {
