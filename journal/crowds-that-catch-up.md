@@ -21,7 +21,7 @@ So those who were never cut off were late because their relays lacked the epochs
 ## Leaving slow relays did not cause it
 
 Six relays shared three cores and used about 60% of them, for 12,000 subscribers of `region.toml` at 60,000 trades a second. A region was paused for 20 s, and later two fifths were cut off for 30 s.
-The builds alternated, the newer first. The host withheld at most 0.04 cores (the first run was not measured), but other programs kept the machine full, and that decided more than the build did.
+The builds alternated, the newer first, and it also had half an hour of other changes. The host withheld at most 0.04 cores (the first run was not measured), but other programs kept the machine full, and that decided more than the build did.
 
 | Four runs each | Before | Slow relays are left |
 |---|---|---|
