@@ -19,6 +19,11 @@ impl Subscriber {
     /// Call when a contact has brought so many bytes of a frame or a train that is not whole. On a stream, its first windows
     /// then count as large, since a train from another relay would move the cursor from under their piece.
     pub(super) fn note_part(&mut self, contact: usize, transport: Transport, bytes: usize, now: Nanos) {
+        let earned = bytes as Nanos * SECOND / SLOWEST_PIECE_BYTES_PER_SECOND;
+        if matches!(self.contacts[contact].role, Role::Home | Role::Candidate) {
+            let (search, scene, _) = self.searching(now);
+            search.note_part(earned, &scene);
+        }
         let place = match self.contacts[contact].role {
             Role::Home if self.scene(now).was_served() || self.contacts[contact].link.has_lease() => {
                 AtHome::Asked(transport)
@@ -26,7 +31,6 @@ impl Subscriber {
             Role::Carrier => AtHome::Carried,
             _ => return,
         };
-        let earned = bytes as Nanos * SECOND / SLOWEST_PIECE_BYTES_PER_SECOND;
         for query in self.queries.iter_mut().filter(|query| query.is_joining && query.at_home == place) {
             let until = match transport {
                 Transport::Stream => &mut query.large_until,

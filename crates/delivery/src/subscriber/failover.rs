@@ -246,9 +246,9 @@ impl Subscriber {
         {
             self.search.hold(now);
             for contact in 0..self.contacts.len() {
-                if self.contacts[contact].role == Role::Candidate
-                    && self.contacts[contact].link.is_dialling(now)
-                {
+                // A frame that is still arriving starts at the cursor which this update moves.
+                let Contact { role, link, .. } = &self.contacts[contact];
+                if *role == Role::Candidate && (link.is_dialling(now) || link.unread_bytes() > 0) {
                     self.return_turn(contact, now);
                     self.dismiss(contact, now);
                 }

@@ -1,4 +1,4 @@
-//! A long catch-up behind a slow link of the subscriber's own. Each test says what should hold, and is expected to fail.
+//! A long catch-up behind a slow link of the subscriber's own.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,7 +7,7 @@ use tickproof_market::{Market, MarketSpec};
 use tickproof_sim::Transport::{Browser, Datagram};
 use tickproof_sim::judge::assert_safe;
 use tickproof_sim::net::{Link, Unit};
-use tickproof_sim::{Trading, Transport, World, ms};
+use tickproof_sim::{Trading, Transport, World, in_parallel, ms};
 
 use crate::support::*;
 
@@ -45,12 +45,25 @@ fn time_to_catch_up(mut world: World) -> Duration {
     took.max().unwrap()
 }
 
-/// The link needs about 10 s for it. The search goes on while a large frame arrives, and each relay sends a copy.
+/// The link needs about 10 s for it.
 #[test]
-#[should_panic = "it is still stale"]
 fn a_catch_up_does_not_share_the_link_with_its_copies() {
-    let took = time_to_catch_up(after_a_cut(Browser, 6, 50e3));
-    assert!(took < ms(20_000), "it is still stale after {took:?}");
+    in_parallel([1, 6], |relays| {
+        let took = time_to_catch_up(after_a_cut(Browser, relays, 50e3));
+        assert!(took < ms(20_000), "{relays} relays: {took:?}");
+    });
+}
+
+/// Each subscriber gets 12 kB a second from it, which is enough to count as arriving. The catch-up would take 90 s.
+#[test]
+fn a_relay_that_draws_it_out_holds_the_search_for_a_quarter_of_the_outage() {
+    let mut world = after_a_cut(Browser, 2, 2e6);
+    throttle(&mut world, 0, 120_000);
+    world.conduct(1).frozen = true;
+    world.run(2000);
+    world.conduct(1).frozen = false;
+    let took = time_to_catch_up(world);
+    assert!(took < ms(50_000 / 4 + 5000), "{took:?}");
 }
 
 /// Trains and a stream race for it, and each voids the other's piece.

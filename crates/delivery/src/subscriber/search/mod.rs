@@ -48,6 +48,9 @@ pub struct Search {
     queued_until: Option<Nanos>,
     /// Until when a candidate's catch-up is awaited.
     fetches_until: Nanos,
+    /// Until when one that is arriving is, for how long in all such have been, and for how long they may be.
+    arrives_until: Nanos,
+    arrival_time: (Nanos, Nanos),
     /// Until when home holds the search, once it has done so.
     held_until: Option<Nanos>,
     /// Until when late updates are dropped, so that the cursor stays where a better relay was asked to start.

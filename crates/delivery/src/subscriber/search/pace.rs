@@ -9,8 +9,8 @@ use super::{No, Search, Stage};
 use crate::subscriber::state::{Contact, Role, Scene, Survey, Tracked};
 use crate::subscriber::transport::Transport;
 use crate::tuning::{
-    ANSWER_TIME, BEHIND, CATCH_UP_SPEED, DIAL_COST, FIRST_STEPS, LONGEST_ROUND_TRIP, LONGEST_WAIT, MARGIN,
-    PATIENT, PATIENT_ROUND, PEAK_MEMORY, PIECE_TIME, QUICK_STEPS, REQUEST_COST, STEP,
+    ANSWER_TIME, BEHIND, CATCH_UP_SPEED, DIAL_COST, FIRST_STEPS, HEARING, LONGEST_ROUND_TRIP, LONGEST_WAIT,
+    MARGIN, PATIENT, PATIENT_ROUND, PEAK_MEMORY, PIECE_TIME, QUICK_STEPS, REQUEST_COST, STEP,
 };
 
 impl Search {
@@ -54,7 +54,23 @@ impl Search {
 
     /// When to ask a candidate for its catch-up. One is awaited at a time, and home's counts while it holds the search.
     pub fn fetch_at(&self, scene: &Scene<'_>) -> Nanos {
-        self.fetches_until.max(scene.contacts.home().and(self.held_until).unwrap_or(-NEVER))
+        let held_until = scene.contacts.home().and(self.held_until).unwrap_or(-NEVER);
+        self.fetches_until.max(self.arrives_until).max(held_until)
+    }
+
+    /// Call for a part of a catch-up, whose bytes have `earned` so much time. A second would share the link with it. Parts
+    /// prove nothing, so together they get only a share of the time for which results have been missing.
+    pub fn note_part(&mut self, earned: Nanos, scene: &Scene<'_>) {
+        let (now, (spent, allowed)) = (scene.now, &mut self.arrival_time);
+        let due = scene.queries.iter().filter(|query| !query.is_joining).filter_map(|query| query.due).min();
+        if let Some(ended_at) =
+            self.noticed_at.and(due).and_then(|due| scene.verifier.clock().latest_end(due))
+        {
+            *allowed = (*allowed).max((now - ended_at - LONGEST_WAIT) / CATCH_UP_SPEED);
+            let from = self.arrives_until.max(now);
+            let more = earned.min(now + HEARING - from).min(*allowed - *spent);
+            (self.arrives_until, *spent) = (from + more, *spent + more);
+        }
     }
 
     /// What the subscriber's own machine adds to the round trips of a connection. If that is too busy to run timers on
