@@ -43,3 +43,25 @@ Two of the old build's runs of `weekday.toml` named the swarm as a limit. The ne
 - **The head is 5 to 10 ms later.** Quotes and the [witnesses' record](register.md) both lie between the two builds, and the second alone had cost about 3 ms.
 - **Alerts wait an epoch longer,** since a result that changes nothing lingers. The figure counts those results too.
 - **The largest parts of `weekday.toml`'s bytes** are now rolling lists, today's lists and alerts, with about 840, 710 and 590 of the 2,830.
+
+## After tuning
+
+Builds 3406a7ba and 1eaf1607 ran `weekday.toml` in the same way. The second has the cuts in [an epoch's fixed cost](fixed-cost.md), shared leaving edges, [remembered quotes](long-catch-ups.md) and the later rules for joining and lingering.
+
+| `weekday.toml`, 12,000 browsers | 3406a7ba | 1eaf1607 | Aim |
+|---|---|---|---|
+| The processors waited for the host, s in sum | 0.6; 0.4; 69 | 13; 4.0; 16 | |
+| Held | 11,940 each time | 11,940; 12,000; 11,940 | All: **missed** twice |
+| Bytes a second for each | 6,126; 6,141; 6,146 | 2,971; 2,885; 2,946 | 2,300: **missed** |
+| Relay cores | 1.88; 1.76; 2.04 | 1.82; 1.46; 1.83 | Two thirds: **missed** |
+| The swarm's cores | 3.49; 2.94; 3.26 | 2.93; 2.34; 2.82 | No more |
+| Wait p99 of today's lists, ms | 183; 176; 189 | 153; 132; 153 | 120: **missed** |
+| Wait p99 of top tens, ms | 418; 326; 382 | 276; 199; 252 | 250 |
+| The head is signed, typical ms | 28; 26; 29 | 28; 23; 28 | No later |
+| The relay's memory, MiB | 1,780; 1,746; 1,745 | 2,591; 2,529; 2,575 | |
+
+- **The head is no longer later than in 0.5.0,** and the relay takes 3 to 17% less time than in the run before it. The host was less quiet than above, so these runs cannot say more.
+- **Bytes rose by up to 5% since 54aaf8f5,** nearly all of it the alerts', which took 4,500 to 5,000 a second where they had taken 4,200. They took most in the slower runs, so I think that fewer of their results lingered.
+- **The relay takes 800 MiB more than 0.5.0's,** of which about 400 are remembered quotes.
+
+Two of the old build's runs and one of the new build's named the swarm as a limit.

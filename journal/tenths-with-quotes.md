@@ -94,7 +94,7 @@ But one subscribers' machine was half as fast as the rest and full throughout, w
 - **In the tenth, long catch-ups filled the relays.** They took 3.7 times the live bytes, which [remembered quotes](long-catch-ups.md) then halved.
 - **In the whole, the tunnels were fuller than in the tenth,** with 1.2 cores against 0.8 for as many subscribers. Machines counted 60% more packets for each subscriber, while the same two builds send equally many on one machine. I think that a tunnel joins fewer packets when it has more peers.
   So I had sized these machines at two thirds busy, with most of that in one thread.
-- **A full machine starves its own feed.** After the cut the median relay had its epochs 4.2 s late, while the operator's relays were on time. In the tenth that never passed 0.25 s. So only 5% were on time for half a minute, and the same happened for 8 s when the lost region returned.
-  A relay gives its feed's threads priority, but nothing gives the feed's packets priority over its own catch-ups. That is the first thing to mend.
+- **A full machine's feed falls behind.** After the cut the median relay had its epochs 4.2 s late, while the operator's relays were on time. In the tenth that never passed 0.25 s. So only 5% were on time for half a minute, and the same happened for 8 s when the lost region returned.
+  A relay gives its feed's threads priority, but not its packets. I guess that its own catch-ups crowd those out, and that is [the first thing to mend](crowds-that-catch-up.md).
 - **First results and the first round of restarts** fell into that same half minute.
 - **A rolling restart left relays uneven** in the tenth, from 203 to 11,286 subscribers, and the full ones were late for a minute.
